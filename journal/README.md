@@ -21,6 +21,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 
 | entry | decision | result |
 |---|---|---|
+| [failover-groups](failover-groups.md) | The inventory declares who can share a tunnel address, and every standby must count before a mark proves a loss | Three wrong answers fail closed; an unlisted standby is a limit of the method |
 | [watermark](watermark.md) | Read the time, drain every queue, then read the record count | Silence proves something only after a watermark. Evidence groups the packets that have the same records |
 | [facts-and-proofs](facts-and-proofs.md) | Each claim is a list of premises over facts with intervals | Replaced four passes of special cases. 40,012 verdicts of 0.1.0 still verify |
 | [counts-in-verdicts](counts-in-verdicts.md) | Counts withhold a verdict, and never name a site | Tells lost packets from stripped marks. surplus replaces its rules for links and for packets after the last mark |
@@ -48,6 +49,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 
 | entry | decision | result |
 |---|---|---|
+| [overload-collapse](overload-collapse.md) | Keep slow connections, scale timeouts with round trips, queue new traces; the lab's guests no longer feed an overload | Two separate collapses, of which one was a storm of handshakes |
 | [commit-service](commit-service.md) | Collectors propose, and controllers check and commit | Collectors have no access to etcd, and see only their own traces |
 | [takeover-age](takeover-age.md) | The median of the controllers' clocks stamps a trace, and a monotonic clock ages it | Replaced the collectors' estimate, which ended traces 38 s early under a wrong clock |
 | [switch-health](switch-health.md) | Controllers merge the collectors' reports of unreachable switches in memory | A trace no longer waits out its deadline behind a dead router |

@@ -1,0 +1,44 @@
+# Failover groups, and what a standby must show
+
+## Problem
+
+A link is named only if no standby of its receiver got the packets. The inventory could not say who is a standby, so every router, NAT and
+load balancer of a network was one of every other. In `incident`, which has no takeover, one dead router withheld the verdict on every lossy
+link of its networks: 89% conclusive. That price had also kept three wrong answers open, because each fix asks more of every standby.
+
+## The declaration
+
+`Switch.failover_group` is optional. The plan has one group for each name, and one for the remaining routers and the remaining gateways, so an
+inventory without the field gives the plan of 0.3.0.
+
+- **A group is not limited to the network's lists.** A tunnel address moves for all networks at once, and a partner without the network's tables would
+  drop its packets. The controller keeps the members of each name beside the agents' addresses, and makes them hints.
+- **Reply counters** used the gateways' group to find other entries of replies. They now have `exit_groups`, which are the groups of 0.3.0.
+- **The mask has 32 bits.** Further groups are merged into the first 32. A larger group only adds premises.
+- **`hoptrace-lab up` declares nothing,** because any takeover can be injected later.
+
+Rejected: the sender's outer destination does not change in a takeover, and a receiver that attests its address also does so in a split brain.
+
+`incident --scale 0.12` with 60 s of arrivals, on 6 cores: 3 misses in 3,007 answerable traces, two of them at rebooted hosts.
+
+## Fail-closed forms
+
+| wrong answer | rule of format 5 |
+|---|---|
+| A standby gets only stripped or corrupt marks, and the flow ends, or no collector runs, before it counts | A mark is lost only if each standby's counter was live before it left, and unchanged for the transit bound after. That includes a standby further along the path, and one that cannot count. |
+| An address flaps to a silent standby while the old switch overflows | The exception for overflows is gone. Format 4 keeps it, for its stored verdicts. |
+
+The first version lost every link that dies in mid-trace: nothing suspected it before the end of marking, so no standby counted in time. With a failover
+group in the plan, a gap in the deliveries is now a sign of loss at once. Standbys are read in each round, or no such trace could end early.
+
+With `simulate --situation any`, 1,500 schedules from seed 70000000, both forms together take `dropped` from 1,519 to 1,509 of 7,786 traces, and add 2 misses.
+
+## An unlisted standby
+
+Take two runs with the same flow from A to B. In the first, the link loses every packet from time t. In the second, it is healthy, and from t the underlay
+delivers B's address to a switch C, which discards the packets or sends them out of the cloud. A logs the same sends, B the same silence, and every later hop
+nothing. Only C's records differ. The collector learns of a switch from the inventory or from another switch's records, and neither names C.
+
+It would have to ask all switches of the fleet, and a silent one could still be C. So it could name no link while any of 40,600 switches is down. Announcements by
+unsubscribed switches have the same gap. Any tracer that names the link in the first run therefore names it in the second, and the inventory's
+completeness is an assumption.
