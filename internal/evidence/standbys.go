@@ -65,7 +65,9 @@ func (s *summarizer) isCleared(standbyID string, link *suspectLink, mark passage
 // hasSentMarks reports whether senderID has addressed a mark to receiverID. The counters of that link do not stay at zero.
 func (s *summarizer) hasSentMarks(senderID, receiverID string) bool {
 	link := &suspectLink{senderID: senderID, receiverID: receiverID}
-	if !slices.ContainsFunc(s.log.events, func(event *pb.Event) bool { return event.GetKind() == pb.EventKind_leave && event.GetPeer() == receiverID }) {
+	if !slices.ContainsFunc(s.log.events, func(event *pb.Event) bool {
+		return event.GetKind() == pb.EventKind_leave && event.GetPeer() == receiverID
+	}) {
 		return false
 	}
 	for packetID := range s.listPackets {
