@@ -75,6 +75,8 @@ type tracedFlow struct {
 	// deniedAt and aclPriority are empty for a healthy flow.
 	deniedAt, aclPriority, ruleText string
 	reason                          pb.DropReason
+	// allowGroups is set for a default deny.
+	allowGroups string
 	// isUpcalled is set if every packet goes to ovn-controller, which each kernel reports.
 	isUpcalled bool
 	// isIdle is set if no packet finds a cached flow in the kernel.
@@ -120,6 +122,10 @@ var tracedFlows = map[string]tracedFlow{
 		network: "udp", source: "10.0.0.1:4011", destination: "10.1.0.3:7006", deniedAt: "hv2", aclPriority: "1006", reason: pb.DropReason_acl_deny,
 		ruleText: `to-lport 1006 (udp.dst == 7006) drop`,
 	},
+	"allowed by no rule": {
+		network: "udp", source: "10.0.0.1:4013", destination: "10.1.0.3:7007", deniedAt: "hv2", aclPriority: "901", reason: pb.DropReason_acl_deny,
+		ruleText: `to-lport 901 (outport == @neutron_pg_drop && ip) drop`, allowGroups: "port group tenant",
+	},
 	// The match needs a conjunction of OpenFlow flows.
 	"denied by a port group": {
 		network: "udp", source: "10.0.0.1:4009", destination: "10.0.0.2:7005", deniedAt: "hv2", aclPriority: "1005", reason: pb.DropReason_acl_deny,
@@ -149,6 +155,8 @@ func traceAcrossOVN(t *testing.T) {
 		"-- acl-add blue to-lport 1003 'ip4.dst == 10.0.0.2 && udp.dst == 7003' drop " +
 		"-- create address_set name=clients addresses=10.0.0.1,10.0.0.9 -- pg-add servers vm2 " +
 		"-- --type=port-group acl-add servers to-lport 1005 'outport == @servers && ip4.src == $clients && udp.dst == {7005, 7010}' drop " +
+		"-- pg-add neutron_pg_drop vm3 -- acl-add neutron_pg_drop to-lport 901 'outport == @neutron_pg_drop && ip' drop " +
+		"-- pg-add tenant vm3 -- acl-add tenant to-lport 902 'outport == @tenant && udp.dst == 7000' allow " +
 		"-- acl-add red to-lport 1006 'udp.dst == 7006' drop -- --log acl-add blue to-lport 1004 'udp.dst == 7004' drop")
 	c.waitForForwarding()
 	c.configureOVN("--wait=hv sync")
@@ -285,6 +293,8 @@ func (c *cloud) checkTrace(name, portName string, traced tracedFlow) {
 		}
 	case len(sites) != 1 || sites[0].GetSwitchId() != traced.deniedAt || sites[0].GetDrop().GetReason() != traced.reason || sites[0].GetDrop().GetRuleText() != traced.ruleText:
 		c.Errorf("%s: the verdict is {%v}, expected one site at %s with %s by %q", name, verdict, traced.deniedAt, traced.reason, traced.ruleText)
+	case sites[0].GetDrop().GetAllowGroups() != traced.allowGroups || strings.Contains(trace.GetNextStep(), "No allow rule matched") != (traced.allowGroups != ""):
+		c.Errorf("%s: the drop is {%v} and the next step %q, expected a default deny only with the groups %q", name, sites[0].GetDrop(), trace.GetNextStep(), traced.allowGroups)
 	case traced.aclPriority != "":
 		named, err := c.hosts[0].runCommand("ovn-nbctl --db=unix:DIR/nb.sock get acl " + sites[0].GetDrop().GetRuleId() + " priority")
 		if err != nil || strings.TrimSpace(named) != traced.aclPriority || (verdict.GetOutcome() != pb.Outcome_denied && (*reportsDrops || traced.isUpcalled)) {
