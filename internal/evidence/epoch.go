@@ -37,6 +37,9 @@ type Epoch struct {
 	// sampler with ProbeCheckID has opened.
 	samplerReadings map[uint64][]samplerReading
 	acceptsProbes   bool
+	// hasFingerprints is that of the latest status.
+	hasFingerprints bool
+	queries         queryState
 	// end is set once a later agent has said how the epoch ended.
 	end *pb.EndedEpoch
 	// lastLeaveTime is the time of the latest leave to a tunnel, and lastMarkTime of the latest arrive from a port.

@@ -78,11 +78,13 @@ type Log struct {
 	runs         []recordRun
 	recordCount  int
 	counters     flowCounters
-	backlogs     []linkBacklog
 	// foreignFlowIndexes has the first flow of each packet that the latest summary has excluded for a reused tuple or a shared mark.
 	foreignFlowIndexes map[mark.PacketID]uint16
-	// readingRequests is the result of ListReadingRequests.
-	readingRequests []ReadingRequest
+	// queries has the fingerprint queries of all summaries so far, and deficitEnds the last marks of those of checkDeficit.
+	queries     map[queryKey]*fingerprintQuery
+	deficitEnds map[packetClass][]int64
+	// strippingLinks has the sender and the receiver of each link on which a summary has found a stripped mark.
+	strippingLinks [][2]string
 }
 
 // Events returns the distinct events so far, in order of arrival. The list only grows.
@@ -143,6 +145,7 @@ func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime, tra
 		ReplyTime: status.GetReplyTime(), ResponseTime: int64(responseTime),
 	})
 	epoch.addSamplerReadings(status)
+	epoch.hasFingerprints = status.GetHasFingerprints()
 	epoch.facts.AgentStartTime, epoch.facts.DatapathUptime = status.GetAgentStartTime(), status.GetDatapathUptime()
 	epoch.facts.HasLossSign = epoch.facts.GetHasLossSign() || status.GetSuspectsLoss() || status.GetDeliveryGapCount() > 0
 	if status.GetProtocolVersion() < 2 && epoch.facts.CorruptMarksSince == nil {
@@ -209,6 +212,7 @@ func (l *Log) AddBatch(switchID string, batch *pb.RecordBatch) error {
 		}
 		added := storedRecord{
 			time: int64(row.Time), packetID: row.PacketID, size: row.Size, eventIndex: eventIndexes[row.EventIndex], flowIndex: flowIndexes[row.FlowIndex],
+			fingerprint: row.Fingerprint,
 		}
 		if row.FlowCount != 0 {
 			added.flowCount, added.counterNumber = uint32(row.FlowCount), l.internCounter(epoch, added.eventIndex, added.flowIndex)
@@ -223,6 +227,7 @@ func (l *Log) AddBatch(switchID string, batch *pb.RecordBatch) error {
 	}
 	if batch.GetWatermark() != nil {
 		epoch.addWatermark(batch.GetWatermark())
+		epoch.addAnswers(batch.GetWatermark().GetFingerprintAnswers())
 	}
 	for _, passed := range epoch.advanceWatermark() {
 		l.addReadings(epoch, passed)

@@ -9,6 +9,9 @@ import (
 // A link may drop packets because of their mark: its MTU has no room for it, or a device refuses the option. Tracing then
 // causes the loss, so marking must stop, and the link must not be named.
 
+// A link loses only marked packets if ordinary loss would spare the others with at most maxLossProbability.
+const maxLossProbability = 1e-7
+
 // minMarkedLossCount marks vanish in a row with less than maxLossProbability on a link that delivers three packets in four.
 const minMarkedLossCount = 12
 
@@ -19,7 +22,7 @@ func (s *summarizer) findMarkedLoss(links []*suspectLink) {
 		return
 	}
 	for _, link := range links {
-		if link.isFiltered || len(link.vanished) < minMarkedLossCount || pb.MarkCheck(link.vanished[0].from.markCheck) == pb.MarkCheck_marks_stripped {
+		if link.isFiltered || len(link.vanished) < minMarkedLossCount || link.hasCheck(pb.MarkCheck_marks_stripped) {
 			continue
 		}
 		if (link.lastCrossedID < 0 && s.showsMarkedLossByRequest(link)) || s.showsMarkedLossByAnchors(link) {
@@ -51,6 +54,16 @@ func (s *summarizer) showsMarkedLossByAnchors(link *suspectLink) bool {
 		}
 	}
 	return vanishedCount >= minMarkedLossCount && probability <= maxLossProbability
+}
+
+// listCopyRuns divides the marks that left at one counter into runs. A mark of which no copy is missing is an anchor.
+// The runs are valid until the next call.
+func (s *summarizer) listCopyRuns(counterNumber uint16) []anchoredRun {
+	s.copyPassages = append(s.copyPassages[:0], s.passages[counterNumber]...)
+	for index := range s.copyPassages {
+		s.copyPassages[index].to = s.copyPassages[index].anyCopy
+	}
+	return splitRuns(s.copyPassages)
 }
 
 // computeSparingProbability returns the probability that loss takes the marks between two anchors, the first and the last

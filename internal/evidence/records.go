@@ -8,11 +8,13 @@ import (
 	"github.com/curiocloud/hoptrace/mark"
 )
 
-// storedRecord takes 24 bytes. The indexes refer to the log's tables.
+// storedRecord takes 32 bytes. The indexes refer to the log's tables.
 type storedRecord struct {
 	time int64
 	// flowCount has the low bits of the value of the flow counter with counterNumber, unless that is 0.
-	flowCount                                  uint32
+	flowCount uint32
+	// fingerprint is 0 if it is unknown. It derives from the tenant's bytes, so it never leaves the log.
+	fingerprint                                uint32
 	packetID                                   mark.PacketID
 	eventIndex, flowIndex, size, counterNumber uint16
 }
@@ -28,14 +30,13 @@ type recordRun struct {
 // record is one record of the packet whose list holds it.
 type record struct {
 	time                                                   int64
-	flowCount                                              uint32
+	flowCount, fingerprint                                 uint32
 	epochIndex, eventIndex, flowIndex, size, counterNumber uint16
 	// loggedEventIndex is that of the event as it was logged, with its receive delay.
 	loggedEventIndex uint16
-	// markCheck is a pb.MarkCheck. hasVanished is set on a leave with a mark that no record follows, and isCompared
-	// once the counts around it have decided markCheck.
-	markCheck               uint8
-	hasVanished, isCompared bool
+	// markCheck is a pb.MarkCheck. hasVanished is set on a leave with a mark that no record follows.
+	markCheck   uint8
+	hasVanished bool
 	// hasCopies is set if a record of the packet has isCopy.
 	hasCopies bool
 	// These are as in pb.Step.
@@ -52,9 +53,8 @@ type packetTable struct {
 	passages, deliveries [][]passage
 	// countChanges are the parts of the balances with path scope, for the timeline.
 	countChanges []countChange
-	// These hold the latest results of listCopyRuns, listAnchors, listIntervals and groupPackets.
+	// These hold the latest results of listCopyRuns, listAnchors and groupPackets.
 	copyPassages, anchors []passage
-	intervals             []markInterval
 	packetGroups          [][]int
 }
 
@@ -86,7 +86,7 @@ func (l *Log) sortByPacket() *packetTable {
 			eventIndex := l.traits[stored.eventIndex].promptIndex
 			table.packets[stored.packetID] = append(table.packets[stored.packetID], record{
 				time: stored.time, epochIndex: run.epochIndex, eventIndex: eventIndex, flowIndex: stored.flowIndex, size: stored.size,
-				loggedEventIndex: stored.eventIndex, flowCount: stored.flowCount, counterNumber: stored.counterNumber,
+				loggedEventIndex: stored.eventIndex, flowCount: stored.flowCount, fingerprint: stored.fingerprint, counterNumber: stored.counterNumber,
 			})
 		}
 	}

@@ -8,6 +8,17 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+const (
+	// On a link where a mark takes longer than maxOrderedDelay, packets may have changed places although no anchors have.
+	maxOrderedDelay = int64(100 * time.Millisecond)
+	// Up to maxEvidentDelay, no packet overtakes the next mark.
+	maxEvidentDelay = int64(20 * time.Millisecond)
+	// Missing packets are lost, whatever their age, if they are minDeviationCount standard deviations of a balanced link.
+	minDeviationCount = 3
+	// minAnchorCount anchors suffice to estimate how a path reorders packets.
+	minAnchorCount = 20
+)
+
 // A packet that a mark overtakes is missing when the mark arrives. This file bounds how much of a deficit may be such packets.
 
 const (

@@ -1,9 +1,7 @@
 package evidence
 
 import (
-	"math"
 	"slices"
-	"sort"
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/fact"
@@ -28,30 +26,6 @@ func (s *summarizer) wouldCount(receiver *Epoch, mark passage) bool {
 	}
 	sizes, err := flow.FilterFromProto(&pb.PacketFilter{MinSize: filter.GetMinSize(), MaxSize: filter.GetMaxSize()})
 	return err == nil && sizes.Matches(0, 0, mark.from.size) || s.log.events[mark.from.eventIndex].GetFragmentLength() != 0 || !receiver.appliesCounterFilters()
-}
-
-// checkRequestedCounters uses the counters that the collector asked for. They need no mark to start.
-func (s *summarizer) checkRequestedCounters(link *suspectLink) {
-	for _, receiver := range s.log.epochs {
-		if receiver.facts.GetSwitchId() != link.receiverID || len(receiver.requestedReadings) == 0 {
-			continue
-		}
-		for _, mark := range link.vanished {
-			if mark.from.isCompared || !s.wouldCount(receiver, mark) {
-				continue
-			}
-			if counterID := s.getRequestedCounterID(mark); s.hasCountedNothing(receiver, link, counterID, mark) {
-				link.noteSilence(mark, s.getLeaveTime(mark.from), s.listRequestedCounts(receiver, link.senderID, false, counterID), s.evidence.GetTransitBound())
-			}
-		}
-		for counterID, marks := range s.groupByRequestedCounter(receiver, link) {
-			// Anchors compare the two ends more exactly than readings do.
-			if !link.balance.showsLoss() {
-				s.compareRequestedCounters(receiver, link, counterID, marks)
-			}
-			link.hasRequestedDeficit = link.hasRequestedDeficit || (link.lastCrossedID >= 0 && s.showsRequestedDeficit(receiver, link, counterID, marks))
-		}
-	}
 }
 
 // leaveKey is all that decides which requested counter covers a mark.
@@ -79,18 +53,6 @@ func (s *summarizer) computeRequestedCounterID(key leaveKey) uint32 {
 	return counterID
 }
 
-// groupByRequestedCounter returns the leaves of the marks that vanished on link, by the counter of receiver that would count them.
-func (s *summarizer) groupByRequestedCounter(receiver *Epoch, link *suspectLink) map[uint32][]*record {
-	marksByCounter := map[uint32][]*record{}
-	for _, mark := range link.vanished {
-		if s.wouldCount(receiver, mark) {
-			counterID := s.getRequestedCounterID(mark)
-			marksByCounter[counterID] = append(marksByCounter[counterID], mark.from)
-		}
-	}
-	return marksByCounter
-}
-
 // findVisitStart returns a time on the collector's clock before mark reached its sender.
 func (s *summarizer) findVisitStart(mark passage) int64 {
 	firstTime := mark.from.time
@@ -105,8 +67,12 @@ func (s *summarizer) findVisitStart(mark passage) int64 {
 // hasCountedNothing reports whether the counter of receiver was live before mark reached the sender, and had the same value the
 // transit bound after it left.
 func (s *summarizer) hasCountedNothing(receiver *Epoch, link *suspectLink, counterID uint32, mark passage) bool {
-	from, until := s.findVisitStart(mark), s.getLeaveTime(mark.from)+s.evidence.GetTransitBound()
-	earlierCount := int64(-1)
+	return s.hasCountedNothingUntil(receiver, link, counterID, mark, s.getLeaveTime(mark.from)+s.evidence.GetTransitBound())
+}
+
+// hasCountedNothingUntil is hasCountedNothing for the collector's time until.
+func (s *summarizer) hasCountedNothingUntil(receiver *Epoch, link *suspectLink, counterID uint32, mark passage, until int64) bool {
+	from, earlierCount := s.findVisitStart(mark), int64(-1)
 	for _, value := range receiver.requestedReadings {
 		if !value.isOf(link.senderID, false, counterID) {
 			continue
@@ -153,75 +119,6 @@ func (e *Epoch) convertReading(value requestedReading) countPoint {
 	return point
 }
 
-// compareRequestedCounters checks whether the counters with counterID show that link strips marks.
-func (s *summarizer) compareRequestedCounters(receiver *Epoch, link *suspectLink, counterID uint32, marks []*record) {
-	sender, transitBound := s.log.epochs[marks[len(marks)-1].epochIndex], s.evidence.GetTransitBound()
-	sent, received := slices.Clone(s.listRequestedCounts(sender, link.receiverID, true, counterID)), s.listRequestedCounts(receiver, link.senderID, false, counterID)
-	if len(sent) == 0 || sender.appliesCounterFilters() != receiver.appliesCounterFilters() || receiver.mayLackArrivals() {
-		return
-	}
-	// Packets that may have been sent before the link failed, or before the sender counted, are left out.
-	startTime := max(s.getClock(marks[0]).Latest(marks[0].time)+transitBound, sent[0].latest)
-	receivedIndex := slices.IndexFunc(received, func(point countPoint) bool { return point.earliest >= startTime })
-	if receivedIndex < 0 {
-		return
-	}
-	for len(sent) > 1 && sent[1].latest <= received[receivedIndex].earliest {
-		sent = sent[1:]
-	}
-	// The receiver leaves out marked arrivals. A mark that is still under way, or is another trace's, counts as missing.
-	markTimes, vanishTimes := s.listLeaveTimes(sender, link, counterID)
-	for index, point := range sent {
-		sent[index].count -= int64(countUntil(markTimes, point.latest) - countUntil(vanishTimes, point.latest))
-	}
-	comparison := countComparison{sent: subtractFirst(sent), received: subtractFirst(received[receivedIndex:]), isFairSample: !link.isFiltered && link.lastCrossedID < 0}
-	for _, mark := range marks {
-		if clock := s.getClock(mark); clock.Earliest(mark.time) >= received[receivedIndex].latest {
-			comparison.vanishTimes = append(comparison.vanishTimes, clock.Latest(mark.time))
-		}
-	}
-	comparison.apply(link)
-}
-
-// showsRequestedDeficit reports whether the counters with counterID show that link loses packets about as often as it
-// loses marks, of which vanished are those that they cover. It serves connections that have too few marks for anchors.
-func (s *summarizer) showsRequestedDeficit(receiver *Epoch, link *suspectLink, counterID uint32, vanished []*record) bool {
-	sender := s.log.epochs[vanished[len(vanished)-1].epochIndex]
-	if !s.areCountersComparable(sender, receiver) {
-		return false
-	}
-	markTimes, vanishTimes := s.listLeaveTimes(sender, link, counterID)
-	lossShare := float64(len(vanishTimes)) / float64(max(1, len(markTimes)))
-	sent, received := sender.listUnmarkedCounts(link.receiverID, counterID, markTimes), s.listRequestedCounts(receiver, link.senderID, false, counterID)
-	// Two readings of the sender are compared with the receiver's last before them and its first after them. An interval
-	// must be half as long as the first that can be compared, because some short one always has a few packets under way.
-	var minDuration int64
-	for firstIndex, first := range sent {
-		before := slices.IndexFunc(received, func(point countPoint) bool { return point.latest > first.latest }) - 1
-		for _, last := range slices.Backward(sent[firstIndex+1:]) {
-			after := sort.Search(len(received), func(index int) bool { return received[index].earliest >= last.earliest })
-			// Only a mark that crossed about then shows that the link has not become slow.
-			if before < 0 || after == len(received) || link.lastLeave == nil || last.earliest > s.getClock(link.lastLeave).Latest(link.lastLeave.time)+maxOrderedDelay {
-				continue
-			}
-			unmarkedCount, vanishedCount := float64(last.count-first.count), float64(countUntil(vanishTimes, last.latest)-countUntil(vanishTimes, first.latest))
-			missingCount := vanishedCount + unmarkedCount - float64(received[after].count-received[before].count+link.balance.overtakenCount)
-			// Loss takes the vanished marks and a like share of the other packets. Some of those may only be under way,
-			// and a delay that has just begun makes up for none.
-			isInitial := link.firstLeave != nil && first.latest < s.getClock(link.firstLeave).Latest(link.firstLeave.time)+s.evidence.GetTransitBound()
-			duration := last.latest - first.latest
-			if (isInitial && unmarkedCount != 0) || duration < minDuration {
-				continue
-			}
-			if missingCount >= max(vanishedCount/2+lossShare*unmarkedCount/4, 1+math.Sqrt(max(0, unmarkedCount)), fact.MinCountedLoss) {
-				return true
-			}
-			minDuration = max(minDuration, duration/2)
-		}
-	}
-	return false
-}
-
 // listUnmarkedCounts returns the unmarked packets that e had sent to peer at each reading. An agent that does not count
 // marked packets is taken to have sent no others than those at markTimes.
 func (e *Epoch) listUnmarkedCounts(peer string, counterID uint32, markTimes []int64) (points []countPoint) {
@@ -237,42 +134,15 @@ func (e *Epoch) listUnmarkedCounts(peer string, counterID uint32, markTimes []in
 	return points
 }
 
-// leaveTimes has, in order, by when the marks of one requested counter had left, and those of them that vanished.
-type leaveTimes struct{ markTimes, vanishTimes []int64 }
-
-// listLeaveTimes returns the leaveTimes of sender and counterID on link. The caller must not change them.
-func (s *summarizer) listLeaveTimes(sender *Epoch, link *suspectLink, counterID uint32) (markTimes, vanishTimes []int64) {
-	if link.leaveTimes[sender] == nil {
-		link.leaveTimes[sender] = s.groupLeaveTimes(sender, link)
-	}
-	times := link.leaveTimes[sender][counterID]
-	return times.markTimes, times.vanishTimes
+// areCountersComparable reports whether the requested counters of sender and receiver count the same packets. The
+// receiver leaves out the marks of other traces.
+func (s *summarizer) areCountersComparable(sender, receiver *Epoch) bool {
+	countsMarks := slices.ContainsFunc(sender.requestedReadings, func(value requestedReading) bool { return value.MarkedCount != nil })
+	return sender.appliesCounterFilters() == receiver.appliesCounterFilters() && (countsMarks || !s.hasCompetingTrace())
 }
 
-// groupLeaveTimes returns the leaveTimes of sender on link, by counter ID.
-func (s *summarizer) groupLeaveTimes(sender *Epoch, link *suspectLink) map[uint32]leaveTimes {
-	timesByCounter := map[uint32]leaveTimes{}
-	// A sender without flow counters has no passages.
-	for packetID := range s.listPackets {
-		for index := range s.packets[packetID] {
-			leave := &s.packets[packetID][index]
-			if leave.epochIndex != sender.index {
-				continue
-			}
-			if traits := s.log.traits[leave.eventIndex]; !traits.carriesMark || traits.fragmentOffset != 0 || !s.isOnLink(leave, link) {
-				continue
-			}
-			counterID, leaveTime := s.getRequestedCounterID(passage{from: leave, packetID: packetID}), s.getLeaveTime(leave)
-			times := timesByCounter[counterID]
-			if times.markTimes = append(times.markTimes, leaveTime); leave.hasVanished {
-				times.vanishTimes = append(times.vanishTimes, leaveTime)
-			}
-			timesByCounter[counterID] = times
-		}
-	}
-	for _, times := range timesByCounter {
-		slices.Sort(times.markTimes)
-		slices.Sort(times.vanishTimes)
-	}
-	return timesByCounter
+func (s *summarizer) hasCompetingTrace() bool {
+	return slices.ContainsFunc(s.log.epochs, func(epoch *Epoch) bool {
+		return slices.ContainsFunc(epoch.Watermark().GetSamplers(), func(sampler *pb.SamplerStatus) bool { return sampler.GetCompetingTraceCount() > 0 })
+	})
 }

@@ -136,6 +136,7 @@ func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
 		if watermark := facts.GetWatermark(); watermark != nil {
 			watermark.Counters, watermark.FlowReadings, watermark.CorruptMarksSince, watermark.ReadTime = nil, nil, nil, 0
 			watermark.HopReadings = nil
+			watermark.FingerprintAnswers = nil
 			watermark.CorruptMarks = slices.DeleteFunc(watermark.CorruptMarks, func(span *pb.CorruptMarks) bool { return !usedHashes[span.GetFlowHash()] })
 		}
 		newIndexes[uint32(index)] = uint32(len(sealed.Epochs))

@@ -112,6 +112,12 @@ var markCheckWording = map[pb.MarkCheck]string{
 	pb.MarkCheck_nothing_arrived:     "the receiver counted no packet of the flow",
 	pb.MarkCheck_receiver_overflowed: "nothing, but the receiver's NIC discarded packets just then",
 	pb.MarkCheck_link_carries_marks:  "nothing, but other marked packets crossed the link",
+
+	pb.MarkCheck_no_equal_packet_arrived: "no packet with their fingerprint arrived",
+	pb.MarkCheck_equal_packet_missing:    "as many packets with their fingerprint went missing",
+	pb.MarkCheck_fingerprint_awaited:     "nothing yet: a question about their fingerprints has no answer",
+	pb.MarkCheck_marks_stripped:          "packets arrive without their marks",
+	pb.MarkCheck_only_marked_lost:        "only marked packets are lost",
 }
 
 // tabulateMarkChecks has one row for each link and result of a check. Evidence of version 2 has no such results.

@@ -26,8 +26,8 @@ func (e *Epoch) covers(kind Kind, interval Interval) bool {
 	return false
 }
 
-// await returns the result of a premise that a report of h from dueTime on may prove.
-func (h *Hop) await(dueTime int64) Result {
+// Await returns the result of a premise that a report of h from dueTime on may prove.
+func (h *Hop) Await(dueTime int64) Result {
 	return Result{State: Pending, SwitchID: h.GetSwitchId(), DueTime: dueTime, Cause: h.FindCause(Always, Unreachable)}
 }
 
@@ -63,7 +63,7 @@ func (s *Set) CheckConfirmed(e *Epoch) Result {
 	case e.HasEnded():
 		return s.explainEnd(e)
 	}
-	return e.Hop.await(DistantPast)
+	return e.Hop.Await(DistantPast)
 }
 
 // CheckArmed checks that h was armed, in one epoch, from the start of interval on. lastStart is when the last of the
@@ -86,7 +86,7 @@ func (s *Set) CheckArmed(h *Hop, interval Interval, lastStart Time) Result {
 	}
 	current := h.FindCurrentEpoch()
 	if !current.isConfirmed() && h.GetState() == pb.ArmState_unreachable {
-		return h.await(DistantPast)
+		return h.Await(DistantPast)
 	}
 	if cause := h.FindCause(interval, Refused, Restarted); cause != nil {
 		return h.Fail(cause)
@@ -100,7 +100,7 @@ func (s *Set) CheckArmed(h *Hop, interval Interval, lastStart Time) Result {
 		}
 	}
 	if !current.isConfirmed() {
-		return h.await(DistantPast)
+		return h.Await(DistantPast)
 	}
 	return h.Fail(clockUncertain)
 }
@@ -115,7 +115,7 @@ func (s *Set) CheckProcessed(e *Epoch, interval Interval) Result {
 	case e.HasEnded():
 		return s.explainEnd(e)
 	}
-	result := e.Hop.await(min(interval.End.Latest(), DistantFuture))
+	result := e.Hop.Await(min(interval.End.Latest(), DistantFuture))
 	result.Cause = cmp.Or(result.Cause, e.Hop.FindCause(interval, Stalled))
 	if result.Cause == nil && e.GetWatermark() != nil && interval.End.epoch != e && interval.End != Always.End &&
 		e.NewTime(e.Watermark.GetTime()).Latest() > interval.End.Earliest()+watermarkTolerance {
@@ -176,7 +176,7 @@ func (s *Set) ExplainMissingRecord(h *Hop, arrivalTime Time, wasArmed bool) Resu
 	current, interval := h.FindCurrentEpoch(), Interval{Always.Start, arrivalTime}
 	switch {
 	case current == nil && h.GetState() != pb.ArmState_refused:
-		return h.await(DistantPast)
+		return h.Await(DistantPast)
 	case current.isConfirmed() && !arrivalTime.Precedes(current.NewTime(current.GetArmedSince())):
 		if result := s.CheckProcessed(current, interval); result.State != Holds {
 			return result

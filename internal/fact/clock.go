@@ -56,6 +56,26 @@ func (c Clock) Latest(hopTime int64) int64 {
 	return bound
 }
 
+// FindTimeBefore returns a time of the hop that is not after collectorTime. The clock must be known.
+func (c Clock) FindTimeBefore(collectorTime int64) int64 {
+	bound := DistantPast
+	for _, sample := range c.samples {
+		elapsed := collectorTime - sample.GetResponseTime()
+		bound = max(bound, sample.GetReplyTime()+elapsed-c.computeDrift(elapsed))
+	}
+	return bound
+}
+
+// FindTimeAfter returns a time of the hop that is not before collectorTime. The clock must be known.
+func (c Clock) FindTimeAfter(collectorTime int64) int64 {
+	bound := DistantFuture
+	for _, sample := range c.samples {
+		elapsed := collectorTime - sample.GetRequestTime()
+		bound = min(bound, sample.GetReceiveTime()+elapsed+c.computeDrift(elapsed))
+	}
+	return bound
+}
+
 func (c Clock) computeDrift(elapsed int64) int64 {
 	return (max(elapsed, -elapsed)/1e6 + 1) * c.errorPPM
 }

@@ -109,7 +109,7 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 }
 
 func (s *Set) awaitReading(balance *pb.CountBalance) Result {
-	return s.Epochs[balance.GetToEpochIndex()].Hop.await(balance.GetDueTime())
+	return s.Epochs[balance.GetToEpochIndex()].Hop.Await(balance.GetDueTime())
 }
 
 // awaitLocalReading is awaitReading for a hop or a link. If the end of marking is unknown, each reading finds new overdue

@@ -247,7 +247,7 @@ func (s *Set) checkStallsReported(sampling *Sampling) Result {
 	if IsClosed(sampling.Final.GetState()) {
 		return Result{}
 	}
-	return sampling.Hop.await(DistantPast)
+	return sampling.Hop.Await(DistantPast)
 }
 
 // CheckUninterrupted checks that no outage or restart has left packets out of the matched count of the origin.

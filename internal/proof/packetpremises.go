@@ -251,6 +251,8 @@ var notStripped = premise[packetQuestion]{"NotStripped", pb.InconclusiveReason_m
 		return q.receiver.Fail(q.getLinkFact(fact.MarksStripped, q.epoch.Hop, q.receiver))
 	case check == pb.MarkCheck_marks_unchecked:
 		return q.receiver.Fail(nil)
+	case check == pb.MarkCheck_fingerprint_awaited:
+		return q.receiver.Await(fact.DistantFuture)
 	}
 	return fact.Result{}
 }}

@@ -139,7 +139,7 @@ func TestCopyAtAnotherSwitchDoesNotClearTheLinkToTheDestination(t *testing.T) {
 	}{
 		"a bystander's ACL":         {"acl_deny@", false, "dropped before_hop:c:unknown=10 delivered=10"},
 		"a paused migration target": {"db/eth0", false, "inconclusive delivered_elsewhere a delivered=10 unproven=10"},
-		"a link that strips marks":  {"acl_deny@", true, "inconclusive mark_unverified c delivered=10 unproven=10"},
+		"a link that strips marks":  {"acl_deny@", true, "inconclusive mark_lost c delivered=10 unproven=10"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript()
@@ -152,6 +152,7 @@ func TestCopyAtAnotherSwitchDoesNotClearTheLinkToTheDestination(t *testing.T) {
 					s.c.logOutcomes(packetID, "db/eth0")
 				} else if test.isStripping {
 					s.count(1, s.c)
+					s.c.keepEqual(packetID, 0, false)
 				}
 				s.isCounted = false
 				s.a.logAt(s.a.computeTime(packetID), packetID, s.a.makeEvent(pb.EventKind_leave))

@@ -25,7 +25,7 @@ func (s *script) deliver(packetCount int) {
 
 // strip marks a packet that loses its mark between a and b, and is delivered.
 func (s *script) strip() {
-	s.mark(s.a)
+	s.b.keepEqual(s.mark(s.a), 0, false)
 	s.count(s.unmarkedCount+1, s.b, s.c)
 }
 
@@ -133,13 +133,14 @@ var countTests = []struct {
 		s.deliver(11)
 		s.finish(s.a, s.b, s.c)
 	}},
-	{"a vanished mark whose deficit may be a late packet", "inconclusive mark_unverified b delivered=20 unproven=1", 5, func(s *script) {
+	{"a vanished mark whose deficit may be a late packet, without rings", "inconclusive mark_unverified b delivered=20 unproven=1", 5, func(s *script) {
+		s.lacksFingerprints = true
 		s.deliver(10)
 		s.loseMark()
 		s.deliver(10)
 		s.finish(s.a, s.b, s.c)
 	}},
-	{"a lost mark among too few to exclude a stripped mark and a late packet", "inconclusive mark_unverified b delivered=4 unproven=1", 5, func(s *script) {
+	{"a lost mark among few", "dropped before_hop:b:unknown=1 delivered=4", 5, func(s *script) {
 		s.deliver(2)
 		s.loseMark()
 		s.deliver(2)
@@ -157,7 +158,7 @@ var countTests = []struct {
 		s.deliver(2)
 		s.finish(s.a, s.b, s.c)
 	}},
-	{"no packet is named on a link that strips marks", "inconclusive mark_lost b delivered=20 unproven=2", 50, func(s *script) {
+	{"a link that strips one mark and loses another", "dropped before_hop:b:unknown=1 delivered=20 unproven=1", 50, func(s *script) {
 		s.deliver(12)
 		s.strip()
 		s.deliver(4)
@@ -223,13 +224,35 @@ var countTests = []struct {
 		s.count(5000, s.a)
 		s.finish(s.a, s.c)
 	}},
-	{"a link that recovers as the sample ends", "inconclusive mark_unverified b delivered=2 unproven=30", 5, func(s *script) {
-		s.deliver(2)
-		for range 30 {
-			s.mark(s.a)
-		}
-		s.count(100000, s.a, s.b, s.c)
-		s.b.issueWatermark(20 * second)
+	{"a link that recovers as the sample ends", "dropped before_hop:b:unknown=30 delivered=2", 5, recoverAsSampleEnds},
+	{"the same without rings", "inconclusive mark_unverified b delivered=2 unproven=30", 5, func(s *script) {
+		s.lacksFingerprints = true
+		recoverAsSampleEnds(s)
+	}},
+	{"a lost packet whose retransmission arrives", "dropped before_hop:b:unknown=1 delivered=40", 5, func(s *script) {
+		s.deliver(20)
+		packetID := s.mark(s.a)
+		s.a.keepEqual(packetID, 200*millisecond, true)
+		s.b.keepEqual(packetID, 200*millisecond, false)
+		s.deliver(20)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a stripped mark whose retransmission arrives too", "inconclusive mark_unverified b delivered=40 unproven=1", 5, func(s *script) {
+		s.deliver(20)
+		packetID := s.mark(s.a)
+		s.b.keepEqual(packetID, 0, false)
+		s.a.keepEqual(packetID, 200*millisecond, true)
+		s.b.keepEqual(packetID, 200*millisecond, false)
+		s.deliver(20)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"equal packets of which one is stripped and two are lost", "dropped before_hop:b:unknown=2 delivered=40 unproven=1", 0, func(s *script) {
+		s.hasEqualPackets = true
+		s.deliver(20)
+		s.strip()
+		s.loseMark()
+		s.loseMark()
+		s.deliver(20)
 		s.finish(s.a, s.b, s.c)
 	}},
 	{"a thin sample whose counts cover the flow", "no_loss delivered=3", 100, func(s *script) {
@@ -261,6 +284,16 @@ var countTests = []struct {
 		s.outages = []*pb.Interval{{Start: int64(-time.Minute), End: 0}}
 		s.endWindow()
 	}},
+}
+
+func recoverAsSampleEnds(s *script) {
+	s.deliver(2)
+	for range 30 {
+		s.mark(s.a)
+	}
+	s.count(100000, s.a, s.b, s.c)
+	s.b.issueWatermark(20 * second)
+	s.finish(s.a, s.b, s.c)
 }
 
 func stallFirstHop(s *script, packetCount int, duration time.Duration) {

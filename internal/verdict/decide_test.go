@@ -336,8 +336,8 @@ var scriptTests = []struct {
 	{"total loss on a link, confirmed by counters", "dropped before_hop:b:unknown=2", func(s *script) { countOnLink(s, second/2, 20, 0) }},
 	{"a counter proves nothing about an earlier packet", "dropped before_hop:b:unknown=1 unproven=1", func(s *script) { countOnLink(s, 1050*millisecond, 20, 0) }},
 	{"a link may lose packets only after the sample", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, 5*second, 20, 0) }},
-	{"a counter must be read after the transit bound", "dropped before_hop:b:unknown=1 unproven=1", func(s *script) {
-		countOnLink(s, second/2, 20, 0).ReadTime = s.b.toHopTime(2050 * millisecond)
+	{"a counter must be read after the longest delay", "dropped before_hop:b:unknown=1 unproven=1", func(s *script) {
+		countOnLink(s, second/2, 20, 0).ReadTime = s.b.toHopTime(6050 * millisecond)
 	}},
 	{"a counter proves nothing about another tuple", "inconclusive mark_unverified b unproven=2", func(s *script) { countOnLink(s, second/2, 20, 0).CounterId += 4 }},
 	{"a counter of replies proves nothing about requests", "inconclusive mark_unverified b unproven=2", func(s *script) {

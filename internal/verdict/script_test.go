@@ -46,8 +46,10 @@ type script struct {
 	// With isCounted the hops have flow counters, and unmarkedCount packets precede each mark.
 	isCounted     bool
 	unmarkedCount uint64
-	hints         []*pb.HopEvidence
-	outages       []*pb.Interval
+	// With hasEqualPackets all packets have one fingerprint. With lacksFingerprints the hops keep none.
+	hasEqualPackets, lacksFingerprints bool
+	hints                              []*pb.HopEvidence
+	outages                            []*pb.Interval
 	// laterGrants follow those of the first epoch.
 	laterGrants  []*pb.Grant
 	filter       *pb.PacketFilter
@@ -70,6 +72,7 @@ type scriptHop struct {
 	// The values of the flow counters, and a record of each, by event kind.
 	flowCounts       [pb.EventKind_error + 1]uint64
 	counterSequences [pb.EventKind_error + 1]*uint32
+	ring             scriptRing
 }
 
 func newScript() *script {
@@ -97,7 +100,7 @@ func (h *scriptHop) arm(startTime, armTime time.Duration) {
 	now := h.toHopTime(armTime + millisecond)
 	h.script.reports = append(h.script.reports, report{switchID: h.evidence.GetSwitchId(), responseTime: armTime + 2*millisecond, status: &pb.HopStatus{
 		State: pb.ArmState_armed, Epoch: h.evidence.GetCurrentEpoch(), ArmedSince: h.toHopTime(armTime), UnarmedSince: h.toHopTime(startTime), AgentStartTime: h.toHopTime(startTime),
-		RequestTime: int64(armTime), ReceiveTime: now, ReplyTime: now,
+		RequestTime: int64(armTime), ReceiveTime: now, ReplyTime: now, HasFingerprints: !h.script.lacksFingerprints,
 	}})
 }
 
@@ -124,6 +127,10 @@ func (h *scriptHop) logAt(recordTime time.Duration, packetID int, event *pb.Even
 	if kind := event.GetKind(); h.script.isCounted && kind != pb.EventKind_error {
 		h.flowCounts[kind] += h.script.unmarkedCount + 1
 		record.FlowCount, h.counterSequences[kind] = h.flowCounts[kind], new(h.nextSequence)
+	}
+	if event.GetLink() == pb.Link_geneve && !h.script.lacksFingerprints {
+		record.Fingerprint = h.script.getFingerprint(packetID)
+		h.ring.start(int64(record.Time))
 	}
 	builder.Append(record)
 	h.nextSequence++
@@ -233,6 +240,7 @@ func (s *script) buildEvidence(t testing.TB, reports []report) *pb.Evidence {
 		}
 	}
 	summary.Grants = append(summary.Grants, s.laterGrants...)
+	s.answerQueries(t, &log, summary)
 	log.Summarize(summary)
 	return log.Seal(summary)
 }

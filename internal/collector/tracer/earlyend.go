@@ -61,7 +61,7 @@ func (t *Tracer) listPathEnds(analysis *proof.Analysis, sample *proof.Sample) sa
 			if group.Steps[len(group.Steps)-1].GetMarkCheck() == pb.MarkCheck_marks_unchecked {
 				end.uncheckedCount = group.Count
 			}
-		case group.IsOnLink() && group.Steps[len(group.Steps)-1].GetMarkCheck() == pb.MarkCheck_counts_balance:
+		case group.IsOnLink() && group.Steps[len(group.Steps)-1].GetMarkCheck() == pb.MarkCheck_fingerprint_awaited:
 			// A later mark has crossed the link. That shows that the loss goes on, a transit bound before it is proven.
 		default:
 			if !group.IsPending() || end.firstTime < t.now-t.getTransitBound()-timing.recentLossTime {

@@ -8,12 +8,8 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// A link that recovers within the late-arrival margin has the counts of one that has become slow and strips marks. Only a
-// mark that crosses it afterwards tells them apart, so each sampler keeps heldMarkCount until the margin has passed.
-const heldMarkCount = 3
-
-// findLinkFailure returns when the first mark vanished on a link, in a direction that had deliveries only before that.
-func findLinkFailure(analysis *proof.Analysis) (failureTime time.Duration, found bool) {
+// hasLinkFailure reports whether marks vanished on a link, in a direction that had deliveries only before that.
+func hasLinkFailure(analysis *proof.Analysis) bool {
 	for _, sample := range analysis.Samples {
 		lastDeliveredTime, firstVanishedTime := fact.DistantPast, fact.DistantFuture
 		for _, group := range sample.Groups {
@@ -24,24 +20,10 @@ func findLinkFailure(analysis *proof.Analysis) (failureTime time.Duration, found
 			}
 		}
 		if fact.DistantPast < lastDeliveredTime && lastDeliveredTime <= firstVanishedTime && firstVanishedTime < fact.DistantFuture {
-			return time.Duration(firstVanishedTime), true
+			return true
 		}
 	}
-	return 0, false
-}
-
-// chooseFailedLinkLimit returns the mark limit that keeps the last marks of o while a link may be about to recover.
-func (t *Tracer) chooseFailedLinkLimit(o *origin) uint32 {
-	endTime := t.review.linkFailureTime + t.getTransitBound() + proof.LateArrivalMargin + timing.retryDelay
-	if !t.review.hasLinkFailure || t.review.hasStrippedMarks || t.now >= endTime || !t.hasFinalGrant(o) {
-		return unlimited
-	}
-	t.wakeAt(endTime)
-	grantedCount := sumGrants(t.state.GetGrants(), o.holds)
-	if grantedCount <= heldMarkCount {
-		return unlimited
-	}
-	return grantedCount - heldMarkCount
+	return false
 }
 
 // followDeliveryGaps takes a new gap in the deliveries of s for a sign of loss, even after a false one. After an

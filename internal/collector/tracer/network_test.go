@@ -71,6 +71,7 @@ type network struct {
 	// One in replyDivisor delivered packets is answered, or none if it is 0.
 	replyDivisor, deliveredCount       int
 	markCount, messageCount, ruleCount int
+	packetCount                        uint32
 	epochCount                         uint64
 	// reviewTimes has the times at which the tracer analyzed its evidence.
 	reviewTimes []time.Duration
@@ -126,7 +127,7 @@ func (*chainSwitch) LookupPort(string) (agent.PortID, bool) { return 0, true }
 func (*chainSwitch) Drain(_ mark.Tag, done func())          { done() }
 
 func (s *chainSwitch) SendProbe(probe agent.Probe) {
-	packet := &agent.Packet{Flow: probe.Flow, Size: 100}
+	packet := s.network.newPacket(probe.Flow)
 	if visit := s.ArriveAsProbe(probe, packet); visit.IsMarked() {
 		s.network.markCount++
 		s.network.continueVisit(s.network.switches, visit, packet)
@@ -170,7 +171,7 @@ func newNetwork(tb testing.TB, armAhead bool) *network {
 func (n *network) addSwitch(armAhead bool) *chainSwitch {
 	index := len(n.switches)
 	s := &chainSwitch{network: n, id: fmt.Sprint("s", index), armingDelay: armingDelay, recordDelay: time.Duration(200+10*index) * time.Millisecond}
-	s.Agent = agent.New(agent.Config{Datapath: s, Clock: n, ArmPerTrace: !armAhead, HooksAllPackets: true, NewEpoch: n.newEpoch})
+	s.Agent = agent.New(agent.Config{Datapath: s, Clock: n, ArmPerTrace: !armAhead, HooksAllPackets: true, HasFingerprints: true, NewEpoch: n.newEpoch})
 	n.switches = append(n.switches, s)
 	return s
 }
@@ -308,9 +309,15 @@ func (n *network) cancel() {
 	n.advance()
 }
 
+// newPacket returns a packet that equals no other.
+func (n *network) newPacket(tuple flow.Tuple) *agent.Packet {
+	n.packetCount++
+	return &agent.Packet{Flow: tuple, Size: 100, Fingerprint: n.packetCount}
+}
+
 // forward takes one packet along path, and reports whether it was delivered in no time.
 func (n *network) forward(path []*chainSwitch, tuple flow.Tuple) (isDelivered bool) {
-	packet := &agent.Packet{Flow: tuple, Size: 100}
+	packet := n.newPacket(tuple)
 	visit := path[0].ArriveFromPort(0, packet)
 	if visit.IsMarked() {
 		n.markCount++

@@ -9,12 +9,14 @@ import (
 
 // requestEvidence states the watermarks that the trace needs.
 func (t *Tracer) requestEvidence() {
-	if t.readUncountedLinks(); t.phase == marking {
+	t.countStandbys()
+	if t.phase == marking {
 		if t.requestRound(); t.isStopUnconfirmed() {
 			t.requestPremises()
 		}
 		return
 	}
+	t.readStandbys()
 	t.requestLastRecords()
 	if t.review.time < t.ending.closeTime {
 		// The premises of that review leave out the last packets, but a link that lost some will lose those too.

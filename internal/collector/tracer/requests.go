@@ -21,6 +21,7 @@ type subscription struct {
 	flushInterval     time.Duration
 	leaseEnd          time.Duration
 	counterCount      int
+	queryCount        int
 	reportsDepartures bool
 	hasProbeCheck     bool
 	recordLimit       uint32
@@ -31,7 +32,7 @@ func (t *Tracer) getDesiredSubscription(s *session) subscription {
 	desired := subscription{
 		flushInterval: timing.slowFlushInterval, leaseEnd: t.computeAttachmentEnd(), counterCount: len(s.counters) + s.replyCounterCount,
 		reportsDepartures: s.departureTime != unset, recordLimit: t.admission.recordLimit, release: s.release,
-		hasProbeCheck: t.findUncountedOrigin(s) != nil,
+		hasProbeCheck: t.findUncountedOrigin(s) != nil, queryCount: s.epoch.CountAskedQueries(),
 	}
 	switch {
 	case t.phase == attaching:
@@ -172,6 +173,9 @@ func (t *Tracer) buildSubscribe(s *session) *pb.Subscribe {
 		Tag: t.plan.GetTag(), DriverId: t.config.DriverID, RequestTime: int64(t.now), TraceAge: int64(t.computeTraceAge(t.now)),
 		Lease: int64(desired.leaseEnd - t.now + timing.leaseMargin), FlushInterval: int64(desired.flushInterval), Counters: s.counters,
 		ReportsDeliveries: t.plan.GetTraceReplies(), ReportsDepartures: desired.reportsDepartures, RecordLimit: desired.recordLimit,
+	}
+	if t.phase != attaching {
+		request.FingerprintQueries = s.epoch.ListOpenQueries()
 	}
 	if s.epoch != nil {
 		request.ResumeEpoch = s.epoch.ID()

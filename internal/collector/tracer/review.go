@@ -27,11 +27,8 @@ type review struct {
 	lossyReceiverIDs []string
 	// unverifiedLinks lost marks that no counter covers, and have no proven loss.
 	unverifiedLinks []proof.Site
-	// uncountedLinks lost marks and carry others, and have no flow counters at one end.
-	uncountedLinks []proof.Site
-	// linkFailureTime and hasLinkFailure are the results of findLinkFailure.
-	linkFailureTime time.Duration
-	hasLinkFailure  bool
+	// hasLinkFailure is the result of that function.
+	hasLinkFailure bool
 	// probePauseDuration is that of the proof.Prover.
 	probePauseDuration time.Duration
 	// hasEndedPacket is set if a packet has come as far as it will.
@@ -151,9 +148,6 @@ func (t *Tracer) computeReviewTime() time.Duration {
 		}
 		return max(r.time, t.loss.roundTime, t.ending.closeTime) + timing.awaitedReviewInterval
 	case t.phase == marking && r.time >= t.loss.roundTime && !t.mayRegainIDs():
-		if t.isReadingLinks() {
-			return r.time + timing.readingReviewInterval
-		}
 		return r.time + timing.markingReviewInterval
 	case t.phase == proving && r.time > t.ending.closeTime && !r.hasNewRecords && t.awaitsPremises():
 		return r.time + timing.readingReviewInterval
@@ -212,9 +206,9 @@ func (t *Tracer) analyze(summary *proof.Prover) {
 			}
 		}
 	}
-	r.linkFailureTime, r.hasLinkFailure = findLinkFailure(analysis)
+	r.hasLinkFailure = hasLinkFailure(analysis)
 	t.awaitSilentLinks(analysis)
-	t.awaitUncountedLinks(analysis)
+	t.awaitFingerprints()
 	// The path's counts omit the connections of a wildcard that have no mark, and those of its links and hops do not.
 	var pathCount, sectionCount uint64
 	for _, balance := range summary.Evidence.GetBalances() {
@@ -256,7 +250,7 @@ func (t *Tracer) awaitSilentLinks(analysis *proof.Analysis) {
 			}
 			last, receiverID := group.Steps[len(group.Steps)-1], group.Site.SwitchID
 			leaveTime := time.Duration(analysis.GetInterval(last).Start.Latest())
-			if firstTime, found := firstTimes[receiverID]; last.GetMarkCheck() != pb.MarkCheck_counts_balance && (!found || leaveTime < firstTime) {
+			if firstTime, found := firstTimes[receiverID]; !found || leaveTime < firstTime {
 				firstTimes[receiverID] = leaveTime
 			}
 			if last.GetMarkCheck() == pb.MarkCheck_nothing_arrived && !slices.Contains(silentIDs, receiverID) {

@@ -199,7 +199,7 @@ func (t *Tracer) chooseLimit(o *origin, keepsProbes bool) uint32 {
 	case t.isPathBlocked(o) || (t.preparation == preparationGranted && t.hasUncountedSilentLink(silentLinkPauseDelay)):
 		return 0
 	}
-	limit := min(t.chooseCounterLimit(o.GetDirection()), t.chooseFailedLinkLimit(o))
+	limit := t.chooseCounterLimit(o.GetDirection())
 	if keepsProbes {
 		limit = min(limit, t.computeProbeLimit(o))
 	}

@@ -115,7 +115,6 @@ type Tracer struct {
 	nextLookupTime time.Duration
 	watchedUntil   time.Duration
 	silentLinks    []silentLink
-	countedLinks   []countedLink
 	// probePauseTime is since when every sampler has kept its last probes.
 	probePauseTime time.Duration
 

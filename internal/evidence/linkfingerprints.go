@@ -1,0 +1,191 @@
+package evidence
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/curiocloud/hoptrace/flow"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A vanished mark may have arrived as an unmarked packet. If a link loses nothing and delivers within D, then the
+// packets with one fingerprint satisfy, for every interval,
+//
+//	vanished marks + unmarked departures in [t0, t1]  <=  unmarked arrivals in [t0, t1 + D]
+//
+// A violation proves a loss. Copies only raise the right side. Most fingerprints belong to one packet, so the first
+// question is whether any arrival has that of the mark. The sender is asked only if one has.
+
+// equalMarks is the vanished marks of one class that one epoch sent, in the order of their leaves.
+type equalMarks struct {
+	departures, arrivals packetClass
+	marks                []passage
+}
+
+// checkFingerprints decides the marks that vanished on link by the rings of receiver, an epoch of its receiving switch.
+func (s *summarizer) checkFingerprints(link *suspectLink, receiver *Epoch) {
+	var classes []*equalMarks
+	byDepartures := map[packetClass]*equalMarks{}
+	for _, mark := range link.vanished {
+		if mark.from.fingerprint == 0 || !s.isOverdue(link, receiver, mark) {
+			continue
+		}
+		departures := s.getDepartureClass(link, mark)
+		if byDepartures[departures] == nil {
+			byDepartures[departures] = &equalMarks{departures: departures, arrivals: s.getArrivalClass(link, receiver, mark)}
+			classes = append(classes, byDepartures[departures])
+		}
+		byDepartures[departures].marks = append(byDepartures[departures].marks, mark)
+	}
+	for _, class := range classes {
+		slices.SortStableFunc(class.marks, func(left, right passage) int { return cmp.Compare(left.from.time, right.from.time) })
+		var ambiguous []passage
+		for _, mark := range class.marks {
+			if s.checkOwnArrival(link, receiver, mark) {
+				ambiguous = append(ambiguous, mark)
+			}
+		}
+		if len(ambiguous) > 0 {
+			s.checkDeficit(class, ambiguous)
+		}
+	}
+}
+
+// checkOwnArrival decides mark if it has no equal, and otherwise reports that the deficit of its class must.
+func (s *summarizer) checkOwnArrival(link *suspectLink, receiver *Epoch, mark passage) (isAmbiguous bool) {
+	// On a link that is known to strip marks, most can be explained without waiting for the longest delay.
+	if slices.Contains(s.log.strippingLinks, [2]string{link.senderID, link.receiverID}) {
+		prompt := s.askForArrivalsWithin(link, receiver, mark, s.evidence.GetTransitBound(), promptArrivalQuery)
+		if s.checkStripping(link, receiver, mark, prompt, promptDepartureQuery) {
+			return false
+		}
+	}
+	switch query := s.askForArrivals(link, receiver, mark); {
+	case query == nil:
+	case query.answer == nil:
+		mark.from.raiseMarkCheck(pb.MarkCheck_fingerprint_awaited)
+	case query.getMaxCount() > 0:
+		return !s.checkStripping(link, receiver, mark, query, equalDepartureQuery)
+	case query.isComplete(query.message.GetStart()):
+		mark.from.raiseMarkCheck(pb.MarkCheck_no_equal_packet_arrived)
+	}
+	return false
+}
+
+// isOverdue reports whether mark should have reached receiver, so that its record is not merely still under way.
+func (s *summarizer) isOverdue(link *suspectLink, receiver *Epoch, mark passage) bool {
+	hasPassedTransitBound := receiver.hasWatermarkBounds && receiver.watermarkBounds.start >= s.getLeaveTime(mark.from)+s.evidence.GetTransitBound()
+	return hasPassedTransitBound || (mark.packetID < link.lastCrossedID && receiver.hasWatermarkBounds)
+}
+
+func (s *summarizer) getDepartureClass(link *suspectLink, mark passage) packetClass {
+	tuple := s.log.tuples[mark.from.flowIndex]
+	addresses := flow.Tuple{Network: tuple.Network, Protocol: tuple.Protocol, Source: tuple.Source, Destination: tuple.Destination}
+	return packetClass{epoch: s.log.epochs[mark.from.epochIndex], peer: link.receiverID, isSent: true, flow: addresses, fingerprint: mark.from.fingerprint}
+}
+
+func (s *summarizer) getArrivalClass(link *suspectLink, receiver *Epoch, mark passage) packetClass {
+	class := s.getDepartureClass(link, mark)
+	class.epoch, class.peer, class.isSent = receiver, link.senderID, false
+	return class
+}
+
+// askForArrivals asks how many unmarked packets that equal mark reached receiver from the sender of link, in the time in
+// which mark could have. receiver may be an epoch of any switch. The result is that of ask.
+func (s *summarizer) askForArrivals(link *suspectLink, receiver *Epoch, mark passage) *fingerprintQuery {
+	return s.askForArrivalsWithin(link, receiver, mark, s.getMaxDelay(), ownArrivalQuery)
+}
+
+func (s *summarizer) askForArrivalsWithin(link *suspectLink, receiver *Epoch, mark passage, delay int64, purpose queryPurpose) *fingerprintQuery {
+	key := queryKey{s.getArrivalClass(link, receiver, mark), s.log.epochs[mark.from.epochIndex], mark.from.time, mark.from.time, purpose}
+	return s.ask(key, func() (start, end int64) {
+		return receiver.clock.FindTimeBefore(s.findVisitStart(mark)), receiver.clock.FindTimeAfter(s.getLeaveTime(mark.from) + delay)
+	})
+}
+
+// checkDeficit applies the inequality to the whole of class, and charges each missing packet to one of ambiguous: equal
+// packets are interchangeable for the tenant. The interval lasts a transit bound beyond the last mark, so that it
+// includes a retransmission.
+func (s *summarizer) checkDeficit(class *equalMarks, ambiguous []passage) {
+	sender, receiver, transitBound := class.departures.epoch, class.arrivals.epoch, s.evidence.GetTransitBound()
+	first, last := ambiguous[0], ambiguous[len(ambiguous)-1]
+	// A query for each further mark would never be answered while marks go on, so an unanswered interval is kept.
+	lastTimes := s.log.deficitEnds[class.departures]
+	for index := 0; index <= len(lastTimes); index++ {
+		if index == len(lastTimes) {
+			if index > 0 && lastTimes[index-1] >= last.from.time {
+				return
+			}
+			lastTimes = s.log.addDeficitEnd(class.departures, last.from.time)
+		}
+		lastTime := lastTimes[index]
+		if lastTime < first.from.time {
+			continue
+		}
+		// A departure is dated after its send, so the receiver's interval starts a transit bound earlier than the sender's.
+		sent := s.ask(queryKey{class.departures, sender, first.from.time, lastTime, deficitQuery}, func() (start, end int64) {
+			return first.from.time, lastTime + transitBound
+		})
+		received := s.ask(queryKey{class.arrivals, sender, first.from.time, lastTime, deficitQuery}, func() (start, end int64) {
+			startTime := min(s.findVisitStart(first), sender.clock.Earliest(first.from.time)-transitBound)
+			return receiver.clock.FindTimeBefore(startTime), receiver.clock.FindTimeAfter(sender.clock.Latest(lastTime+transitBound) + s.getMaxDelay())
+		})
+		switch {
+		case sent == nil || received == nil:
+			return
+		case sent.answer == nil || received.answer == nil:
+			for _, mark := range ambiguous {
+				mark.from.raiseMarkCheck(pb.MarkCheck_fingerprint_awaited)
+			}
+			return
+		case received.isComplete(received.message.GetStart()):
+			class.chargeDeficit(int64(sent.answer.GetPacketCount())-int64(received.getMaxCount()), first.from.time, lastTime)
+		}
+	}
+}
+
+func (l *Log) addDeficitEnd(departures packetClass, lastTime int64) []int64 {
+	if l.deficitEnds == nil {
+		l.deficitEnds = map[packetClass][]int64{}
+	}
+	l.deficitEnds[departures] = append(l.deficitEnds[departures], lastTime)
+	return l.deficitEnds[departures]
+}
+
+// chargeDeficit takes as many of the marks that left from firstTime to lastTime for lost as packets are missing.
+// unmarkedDeficit is the unmarked departures less the unmarked arrivals of that interval.
+func (c *equalMarks) chargeDeficit(unmarkedDeficit, firstTime, lastTime int64) {
+	var undecided []passage
+	for _, mark := range c.marks {
+		if firstTime <= mark.from.time && mark.from.time <= lastTime && !mark.from.isProvenLost() {
+			undecided = append(undecided, mark)
+		}
+	}
+	for _, mark := range undecided[:max(0, int64(len(undecided))+min(0, unmarkedDeficit))] {
+		mark.from.raiseMarkCheck(pb.MarkCheck_equal_packet_missing)
+	}
+}
+
+// checkStripping reports whether mark arrived without its mark: arrivals, which may be nil, has counted an equal packet,
+// and the sender sent no other.
+func (s *summarizer) checkStripping(link *suspectLink, receiver *Epoch, mark passage, arrivals *fingerprintQuery, purpose queryPurpose) bool {
+	if arrivals == nil || (arrivals.answer != nil && arrivals.answer.GetPacketCount() == 0) {
+		return false
+	}
+	sender, leaveTime := s.log.epochs[mark.from.epochIndex], mark.from.time
+	sent := s.ask(queryKey{s.getDepartureClass(link, mark), sender, leaveTime, leaveTime, purpose}, func() (start, end int64) {
+		return leaveTime - s.getMaxDelay(), sender.clock.FindTimeAfter(receiver.clock.Latest(arrivals.message.GetEnd()))
+	})
+	switch {
+	case sent == nil:
+	case sent.answer == nil || arrivals.answer == nil:
+		mark.from.raiseMarkCheck(pb.MarkCheck_fingerprint_awaited)
+	case sent.getMaxCount() == 0 && sent.isComplete(leaveTime-s.evidence.GetTransitBound()):
+		mark.from.raiseMarkCheck(pb.MarkCheck_marks_stripped)
+		if ends := [2]string{link.senderID, link.receiverID}; !slices.Contains(s.log.strippingLinks, ends) {
+			s.log.strippingLinks = append(s.log.strippingLinks, ends)
+		}
+		return true
+	}
+	return false
+}
