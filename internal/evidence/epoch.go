@@ -135,6 +135,7 @@ func (e *Epoch) addGap(declared *pb.Gap) {
 	}
 	if gap := e.facts.Gaps[index]; declared.GetRecordCount() > gap.GetRecordCount() {
 		gap.RecordCount, gap.LastTime, gap.LacksOnlyOutcomes = declared.GetRecordCount(), declared.GetLastTime(), declared.GetLacksOnlyOutcomes()
+		gap.IsUnobserved = declared.GetIsUnobserved()
 	}
 }
 

@@ -43,6 +43,8 @@ type eventKey struct {
 	markMissing, receiveDelayed, isRuleUnknown bool
 	isFlooded                                  bool
 	peer, ruleID, ruleGroup, ruleText          string
+	isDefaultDeny                              bool
+	ruleName, allowGroups                      string
 }
 
 // eventTraits is what the summary reads of an event for each record.
@@ -263,6 +265,7 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 		markMissing: event.GetMarkMissing(), receiveDelayed: event.GetReceiveDelayed(), receiveDelayExponent: event.GetReceiveDelayExponent(),
 		reason: drop.GetReason(), queue: drop.GetQueue(), mtu: drop.GetMtu(), isRuleUnknown: drop.GetIsRuleUnknown(),
 		ruleID: drop.GetRuleId(), ruleGroup: drop.GetRuleGroup(), ruleText: drop.GetRuleText(),
+		ruleName: drop.GetRuleName(), isDefaultDeny: drop.GetIsDefaultDeny(), allowGroups: drop.GetAllowGroups(),
 	}
 	index, found := l.eventIndexes[key]
 	if !found {

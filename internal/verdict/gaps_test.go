@@ -10,7 +10,7 @@ import (
 
 func TestVerdictTellsTheKindOfAGapFromFormat5On(t *testing.T) {
 	for expected, gap := range map[string]*pb.Gap{
-		proof.DiscardedRecordsDetail: {}, proof.UnknownOutcomeDetail: {IsUnobserved: true, LacksOnlyOutcomes: true},
+		proof.DiscardedRecordsDetail: {}, proof.UnobservedPathDetail: {IsUnobserved: true}, proof.UnknownOutcomeDetail: {IsUnobserved: true, LacksOnlyOutcomes: true},
 	} {
 		s := newCountedScript(0)
 		s.deliver(10)
