@@ -129,10 +129,22 @@ func (s *summarizer) isFloodedOnlyToGateway(records []record) (isFlooded bool) {
 			return false
 		}
 	}
-	return isFlooded
+	return isFlooded && !s.isFloodedWithoutNextHop(records)
 }
 
-// isFloodedBesideDownNIC reports whether a hop of records flooded the packet to a tunnel while the port of a NIC was down.
+// isFloodedWithoutNextHop reports whether a hop of records flooded the packet, and no later one knew the frame's destination.
+// That may be a next hop whose port was deleted, such as a tenant's firewall, and any copy is then for nobody.
+func (s *summarizer) isFloodedWithoutNextHop(records []record) bool {
+	return slices.ContainsFunc(records, func(held record) bool {
+		flood := s.log.events[held.eventIndex]
+		return flood.GetIsFlooded() && !slices.ContainsFunc(records, func(later record) bool {
+			arrival := s.log.events[later.eventIndex]
+			return arrival.GetIsAddressed() && arrival.GetHopIndex() > flood.GetHopIndex()
+		})
+	})
+}
+
+// isFloodedBesideDownNIC reports whether a hop of records flooded the packet while the port of a NIC was down.
 // That NIC may be the destination or the next hop, whose port is the reason for the flood.
 func (s *summarizer) isFloodedBesideDownNIC(records []record) bool {
 	return slices.ContainsFunc(records, func(held record) bool {

@@ -88,7 +88,7 @@ func (s *summarizer) checkUnlistedPort(records []record, held *record, addresses
 func (s *summarizer) isAtDestination(records []record, held *record, senders map[portAddress]bool, isExternal bool) bool {
 	event := s.log.events[held.eventIndex]
 	key, isLeave := portAddress{event.GetPeer(), s.log.tuples[held.flowIndex].Destination}, event.GetKind() == pb.EventKind_leave
-	isDivergent := s.hasDivergentCopy(records, held) || (isExternal && isLeave && s.isFloodedBesideDownNIC(records))
+	isDivergent := s.hasDivergentCopy(records, held) || (isExternal && isLeave && (s.isFloodedBesideDownNIC(records) || s.isFloodedWithoutNextHop(records)))
 	mayLeaveCloud := isExternal && (!key.address.IsPrivate() || !s.hasDeliveryAtAnotherPort(records, event))
 	if !isDivergent && (senders[key] || (mayLeaveCloud && s.isKnownOutside(key.address))) {
 		return true

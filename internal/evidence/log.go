@@ -42,6 +42,7 @@ type eventKey struct {
 	receiveDelayExponent                       uint32
 	markMissing, receiveDelayed, isRuleUnknown bool
 	isFlooded                                  bool
+	isAddressed                                bool
 	peer, ruleID, ruleGroup, ruleText          string
 	isDefaultDeny                              bool
 	ruleName, allowGroups                      string
@@ -262,6 +263,7 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 	key := eventKey{
 		kind: event.GetKind(), link: event.GetLink(), hopIndex: event.GetHopIndex(), peer: event.GetPeer(),
 		fragmentOffset: event.GetFragmentOffset(), fragmentLength: event.GetFragmentLength(), isFlooded: event.GetIsFlooded(),
+		isAddressed: event.GetIsAddressed(),
 		markMissing: event.GetMarkMissing(), receiveDelayed: event.GetReceiveDelayed(), receiveDelayExponent: event.GetReceiveDelayExponent(),
 		reason: drop.GetReason(), queue: drop.GetQueue(), mtu: drop.GetMtu(), isRuleUnknown: drop.GetIsRuleUnknown(),
 		ruleID: drop.GetRuleId(), ruleGroup: drop.GetRuleGroup(), ruleText: drop.GetRuleText(),

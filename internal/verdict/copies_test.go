@@ -11,7 +11,8 @@ import (
 )
 
 // logOutcomes logs the arrival of packetID from the hop a, and each of outcomes: ">SWITCH" for a leave to a tunnel, "PORT" for
-// a delivery, and "REASON@PORT" or "REASON:RULE@PORT" for a drop. A flood is ">>SWITCH". With "absent" the hop logs nothing.
+// a delivery, and "REASON@PORT" or "REASON:RULE@PORT" for a drop. A flood is ">>SWITCH" or "*external".
+// With "absent" the hop logs nothing.
 func (h *scriptHop) logOutcomes(packetID int, outcomes string) {
 	if h != h.script.a {
 		h.hopIndex, h.previous = 1, "a"
@@ -19,12 +20,16 @@ func (h *scriptHop) logOutcomes(packetID int, outcomes string) {
 	if outcomes == "absent" {
 		return
 	}
-	h.arrive(packetID)
+	arrival := h.makeEvent(pb.EventKind_arrive)
+	arrival.IsAddressed = h.isAddressed
+	h.logAt(h.computeTime(packetID), packetID, arrival)
 	for outcome := range strings.FieldsSeq(outcomes) {
 		event := &pb.Event{Kind: pb.EventKind_leave, Link: pb.Link_vm_port, Peer: outcome}
 		if peer, isTunnel := strings.CutPrefix(outcome, ">"); isTunnel {
 			event.Link = pb.Link_geneve
 			event.Peer, event.IsFlooded = strings.CutPrefix(peer, ">")
+		} else if port, isFlooded := strings.CutPrefix(outcome, "*"); isFlooded {
+			event.Peer, event.Link, event.IsFlooded = port, pb.Link_external_port, true
 		} else if reason, port, isDrop := strings.Cut(outcome, "@"); isDrop {
 			reason, ruleID, _ := strings.Cut(reason, ":")
 			event = &pb.Event{Kind: pb.EventKind_error, Peer: port, Drop: &pb.Drop{Reason: pb.DropReason(pb.DropReason_value[reason]), RuleId: ruleID}}
@@ -113,6 +118,7 @@ func TestFloodToTheOnlyGatewayIsOnThePathOfAnOutsideAddress(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScript()
 			s.tuple.Destination, s.soleGatewayID = netip.MustParseAddr(test.address), test.gatewayID
+			s.b.isAddressed = true
 			if s.tuple.Destination.Is6() {
 				s.tuple.Source = netip.MustParseAddr("2001:db8::5")
 			} else if name == "a public source" {
@@ -190,23 +196,20 @@ func TestVerdictWaitsForTheCopiesAtTheDestinationsSwitch(t *testing.T) {
 	s.checkInAnyOrder(t, "denied at_hop:b:acl_deny=1")
 }
 
-// The records equal those of a flood whose next hop is the gateway. A fix needs the first hop to report the difference.
+// No switch knows the frame's destination, unlike that of a flood whose next hop is the gateway.
 func TestFloodAfterTheNextHopsPortWasDeletedIsInconclusive(t *testing.T) {
-	for _, atGateway := range []string{"acl_deny@", "external"} {
+	for _, test := range []struct{ atSource, atGateway string }{{">>b", "acl_deny@"}, {">>b", "external"}, {"*external", "absent"}} {
 		s := newScript()
 		s.tuple.Destination, s.soleGatewayID = netip.MustParseAddr("198.51.100.1"), "b"
 		s.armAll()
 		for range 5 {
 			packetID := s.mark()
-			s.a.logOutcomes(packetID, ">>b")
-			s.b.logOutcomes(packetID, atGateway)
+			s.a.logOutcomes(packetID, test.atSource)
+			s.b.logOutcomes(packetID, test.atGateway)
 		}
 		s.finish(s.a, s.b, s.c)
-		outcome := verdict.Decide(s.buildEvidence(t, s.reports)).GetOutcome()
-		expectedfailure.Run(t, "the gateway decides the fate of a flood for a deleted port", func(t testing.TB) {
-			if outcome != pb.Outcome_inconclusive {
-				t.Errorf("outcome = %s with %q at the gateway, expected inconclusive", outcome, atGateway)
-			}
-		})
+		if result := verdict.Decide(s.buildEvidence(t, s.reports)); result.GetReason() != pb.InconclusiveReason_delivered_elsewhere {
+			t.Errorf("%+v gives %s %s, expected delivered_elsewhere", test, result.GetOutcome(), result.GetReason())
+		}
 	}
 }

@@ -62,6 +62,8 @@ type script struct {
 }
 
 type scriptHop struct {
+	// isAddressed is that of the arrivals of logOutcomes.
+	isAddressed  bool
 	script       *script
 	evidence     *pb.HopEvidence
 	hopIndex     uint32
