@@ -8,6 +8,7 @@ The known issues of 0.3.0 had several wrong answers about packets that were neit
 | A stream of replies from a backend without a marked request, lost before the client's switch | No switch attributes it to the flow. | The claim is narrowed, in the headline and in `covers_only_marked_connections`. Refusing had made 9 of 9 healthy balanced wildcards inconclusive; this costs none. |
 | Marks show half of the loss of sparse Poisson traffic | [No sampler within the rate limit is uniform](fair-sample.md). | Without complete counts, the headline says that marks give no loss rate, and the timeline's bars have one height. It costs no verdict. |
 | Probes from a stale source address | A port without a spoof check accepts them, and the records equal those of the true source. | They give `sample_incomplete` unless the request names the VM or the flow's own packets enter there. That costs every verdict of an idle flow that is probed from a looked-up source; the rerun with `--vm` is conclusive. |
+| A flood after a next hop's port was deleted named the gateway, or gave `no_loss` | Its records equalled those of a flood whose next hop is the gateway. | A gateway's arrival says whether the frame's destination is its own or is known behind its external port, and a flood to an external port is marked as one. Failing closed for every flood would have undone `connectors/flood-to-gateway-hides-denial`. What it still costs: floods to a gateway with OVN or an older agent, and a flood that is lost on the link to the gateway. The stand-in switch does not flood, so the simulation has no figure. |
 
 ## Limits
 
