@@ -8,20 +8,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"flag"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
@@ -35,8 +31,6 @@ const (
 	maxAttemptCount = 5
 )
 
-var cpusPerScript = flag.Int("cpus-per-script", 3, "CPUs that each script has to itself; a starved stand-in switch loses packets")
-
 // readLines returns the lines of an optional file.
 func readLines(t *testing.T, directory, name string) []string {
 	content, err := os.ReadFile(filepath.Join(directory, name))
@@ -47,27 +41,30 @@ func readLines(t *testing.T, directory, name string) []string {
 	return strings.Split(strings.TrimSpace(string(content)), "\n")
 }
 
-// partitionCPUs returns disjoint CPU lists in the syntax of taskset.
-func partitionCPUs(t *testing.T) chan string {
-	var allowed unix.CPUSet
-	testrequire.NoError(t, unix.SchedGetaffinity(0, &allowed))
-	partitions := make([][]string, max(1, runtime.NumCPU() / *cpusPerScript))
-	for cpu, count := 0, 0; count < allowed.Count(); cpu++ {
-		if allowed.IsSet(cpu) {
-			partitions[count%len(partitions)] = append(partitions[count%len(partitions)], strconv.Itoa(cpu))
-			count++
-		}
-	}
-	cpuLists := make(chan string, len(partitions))
-	for _, cpus := range partitions {
-		cpuLists <- strings.Join(cpus, ",")
-	}
-	return cpuLists
-}
-
 // script is one command line of a reproducer.
 type script struct {
 	directory, arguments, programDirectory, cpuList string
+	coreCount                                       int
+}
+
+// listScripts returns the scripts that need the most cores first. They take the longest, and leave no pool partly unused.
+func listScripts(t *testing.T, programDirectory string) (scripts []script) {
+	paths, err := filepath.Glob("*/*/reproduce")
+	if len(paths) == 0 {
+		t.Fatalf("found no reproducer: %v", err)
+	}
+	for _, path := range paths {
+		directory, coreCount := filepath.Dir(path), 1
+		for _, line := range readLines(t, directory, "cores") {
+			coreCount, err = strconv.Atoi(line)
+			testrequire.NoError(t, err)
+		}
+		for _, arguments := range append([]string{""}, readLines(t, directory, "variants")...) {
+			scripts = append(scripts, script{directory: directory, arguments: arguments, programDirectory: programDirectory, coreCount: coreCount})
+		}
+	}
+	slices.SortStableFunc(scripts, func(left, right script) int { return right.coreCount - left.coreCount })
+	return scripts
 }
 
 // run returns the exit code and the output. The namespaces keep the script's ports apart, and end all its processes.
@@ -88,6 +85,7 @@ func (s script) run(t *testing.T) (int, []byte) {
 	if exitError := new(exec.ExitError); err != nil && !errors.As(err, &exitError) {
 		t.Fatal(err)
 	}
+	t.Logf("CPU time: %.1f s", (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds())
 	return command.ProcessState.ExitCode(), bytes.TrimSpace(output)
 }
 
@@ -124,22 +122,15 @@ func TestReproducers(t *testing.T) {
 			t.Fatalf("go build: %v\n%s", err, output)
 		}
 	}
-	paths, err := filepath.Glob("*/*/reproduce")
-	if len(paths) == 0 {
-		t.Fatalf("found no reproducer: %v", err)
-	}
-	cpuLists := partitionCPUs(t)
+	pools := newCorePools(t)
 	var group sync.WaitGroup
-	// The longest scripts are in the last group.
-	for _, path := range slices.Backward(paths) {
-		directory := filepath.Dir(path)
-		for _, arguments := range append([]string{""}, readLines(t, directory, "variants")...) {
-			cpuList := <-cpuLists
-			group.Go(func() {
-				defer func() { cpuLists <- cpuList }()
-				t.Run(directory+"/"+cmp.Or(arguments, "default"), script{directory, arguments, programDirectory, cpuList}.check)
-			})
-		}
+	for _, s := range listScripts(t, programDirectory) {
+		pool := pools.acquire(s.coreCount)
+		s.cpuList = strings.Join(pool.cpus, ",")
+		group.Go(func() {
+			defer pools.release(pool, s.coreCount)
+			t.Run(s.directory+"/"+cmp.Or(s.arguments, "default"), s.check)
+		})
 	}
 	group.Wait()
 }

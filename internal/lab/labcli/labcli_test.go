@@ -23,6 +23,9 @@ import (
 // programVariable makes the test binary act as hoptrace-lab, also in the nodes that it starts.
 const programVariable = "HOPTRACE_LAB_TEST_PROGRAM"
 
+// scenarioSeed is the same for every scenario, so that a failure repeats.
+const scenarioSeed = "1"
+
 func TestMain(m *testing.M) {
 	if os.Getenv(programVariable) != "" {
 		os.Exit(Main())
@@ -109,7 +112,7 @@ func expectNothingLeft(t *testing.T, directory string) {
 func TestDemoPrintsEachVerdict(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	runCommand(t, newLabCommand(directory, "demo"), exitSuccess, "== denied:", "rule 120", "== dead-router:", "All 6 verdicts agree")
+	runCommand(t, newLabCommand(directory, "demo", "--seed", scenarioSeed), exitSuccess, "== denied:", "rule 120", "== dead-router:", "All 6 verdicts agree")
 	expectNothingLeft(t, directory)
 }
 
@@ -117,7 +120,7 @@ func TestSmokePassesAndWritesItsFiles(t *testing.T) {
 	t.Parallel()
 	reportPath, historyPath := filepath.Join(t.TempDir(), "report.json"), filepath.Join(t.TempDir(), "history.jsonl")
 	scenarioPath := filepath.Join("..", "..", "..", "scenarios", "smoke.yaml")
-	output := runCommand(t, newLabCommand(t.TempDir(), "run", scenarioPath, "--report", reportPath, "--history", historyPath), exitSuccess)
+	output := runCommand(t, newLabCommand(t.TempDir(), "run", scenarioPath, "--seed", scenarioSeed, "--report", reportPath, "--history", historyPath), exitSuccess)
 	var report struct {
 		ConclusiveShare float64        `json:"conclusive_share"`
 		OutcomeCounts   map[string]int `json:"outcome_counts"`
@@ -152,7 +155,7 @@ func TestUnmetExpectationFailsTheRun(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	path := writeTestFile(t, directory, "wrong.yaml", fmt.Sprintf(quickScenario, "router-1"))
-	runCommand(t, newLabCommand(directory, "run", path), exitFailedRun, `at is "router-2", expected "router-1"`, "the logs are in "+directory)
+	runCommand(t, newLabCommand(directory, "run", path, "--seed", scenarioSeed), exitFailedRun, `at is "router-2", expected "router-1"`, "the logs are in "+directory)
 }
 
 func TestKillAfterABacklogCountsFromItsRelease(t *testing.T) {
@@ -165,7 +168,7 @@ faults:
   - {kind: hold_records, switch: all, start: 2s, duration: 60s, until_record_count: 10}
   - {kind: kill, collector: busiest, after_backlog: true, start: 1s, duration: 1s}
 `)
-	output := runCommand(t, newLabCommand(directory, "run", path), exitSuccess, "records held", "kill-2: collector")
+	output := runCommand(t, newLabCommand(directory, "run", path, "--seed", scenarioSeed), exitSuccess, "records held", "kill-2: collector")
 	if strings.Index(output, "kill-2: collector") < strings.Index(output, "records held") {
 		t.Errorf("the kill precedes the release of the records:\n%s", output)
 	}

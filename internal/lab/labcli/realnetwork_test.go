@@ -35,7 +35,7 @@ func TestLinuxScenario(t *testing.T) {
 func runRealNetwork(t *testing.T, scenarioName string) {
 	directory, outputDirectory := t.TempDir(), t.TempDir()
 	reportPath, historyPath := filepath.Join(outputDirectory, "report.json"), filepath.Join(outputDirectory, "history.jsonl")
-	runCommand(t, raisePriority(newLabCommand(directory, "run", "../../../scenarios/"+scenarioName, "--arming", *realNetworkArming,
+	runCommand(t, raisePriority(newLabCommand(directory, "run", "../../../scenarios/"+scenarioName, "--seed", scenarioSeed, "--arming", *realNetworkArming,
 		"--report", reportPath, "--history", historyPath)),
 		exitSuccess, "passed: all are zero", " 0 of them altered", " 0 were lost")
 	expectNothingLeft(t, directory)
