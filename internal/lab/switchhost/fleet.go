@@ -81,6 +81,7 @@ func startFleet(ctx context.Context, config Config, authority *pki.Authority, cl
 		requestHugePages(len(setup.Switches) * hugeHeapBytesPerSwitch)
 	}
 	if err = f.createSwitches(setup); err == nil {
+		setup.Initial.StopFlows = nil // No flow runs yet, and no worker that applyUpdate could wait for.
 		_, err = f.applyUpdate(&setup.Initial)
 	}
 	if err != nil {

@@ -48,15 +48,21 @@ func (f *fleet) validateUpdate(update *Update) error {
 }
 
 // applyUpdate returns the lab time at which it began to apply update, which it retains. Flows start and stop when
-// their worker next runs.
+// their worker next runs, but no table is removed before the flows have stopped.
 func (f *fleet) applyUpdate(update *Update) (time.Duration, error) {
 	if err := f.validateUpdate(update); err != nil {
 		return 0, err
 	}
 	f.updateMutex.Lock()
 	defer f.updateMutex.Unlock()
-	now := f.clock.Now()
 	f.stopFlows(update.StopFlows)
+	if len(update.StopFlows) > 0 && len(update.RemoveTables) > 0 {
+		// A migrating guest would otherwise send its last packets to a removed port.
+		if err := f.waitForPostedTasks(); err != nil {
+			return 0, err
+		}
+	}
+	now := f.clock.Now()
 	for _, id := range update.ClearFaults {
 		f.clearFault(id)
 	}
@@ -92,6 +98,15 @@ func (f *fleet) stopFlows(ids []packet.FlowID) {
 			}
 		})
 	}
+}
+
+func (f *fleet) waitForPostedTasks() error {
+	for _, w := range f.workers {
+		if err := w.runTask(func() {}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *fleet) startFlows(update *Update, now time.Duration) {
