@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
@@ -169,7 +170,7 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 			return c.limits.Probe && c.isBypassed(hop)
 		}
 		if strings.Contains(uncertainty.GetDetail(), "its marks are sparse") {
-			return c.trace.Request.GetWaitForLoss() || c.limits.MarksPerSecond < 1
+			return c.hadSparseMarksOnAWildcard()
 		}
 		return c.countMarks(reply) < c.limits.PacketCap || c.hadMarkingPause(reply) || c.hasOriginWithoutSampler(hop, reply) ||
 			c.hadUnaccountedPackets(uncertainty, reply) || c.hadExhaustedSampler(reply) ||
@@ -189,6 +190,16 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	default:
 		return false
 	}
+}
+
+// hadSparseMarksOnAWildcard reports whether the trace asked for few marks on a wildcard, and its flow had enough unmarked
+// packets for a loss.
+func (c *traceCheck) hadSparseMarksOnAWildcard() bool {
+	selector, err := flow.SelectorFromProto(c.trace.Request.GetFlow())
+	isWildcard := c.hasSeveralConnections() || (err == nil && !selector.IsExact())
+	isSparse := c.trace.Request.GetWaitForLoss() || c.limits.MarksPerSecond < 1
+	enteredCount := c.index.ListFlowCounts(c.trace, false).Sum(history.CoverPeriods(c.submitTime, c.readableTime), ledger.Entered, "", "")
+	return isWildcard && isSparse && !c.limits.Probe && (!c.isFlowCounted() || enteredCount >= c.countMarks(false)+minLossCount)
 }
 
 // isBypassed reports whether the flow had packets during the trace, and none entered at hop while that sampled.

@@ -80,6 +80,23 @@ func TestAFullSampleIsIncompleteOnlyWithAPause(t *testing.T) {
 	})
 }
 
+func TestOnlyAWildcardWithUnmarkedPacketsHasSparseMarks(t *testing.T) {
+	claimSparseMarks := func(waitsForLoss bool, sourcePortCount int, unmarkedCount uint32) func(*fixture) {
+		return func(f *fixture) {
+			f.makeInconclusive(pb.InconclusiveReason_sample_incomplete, "a")
+			f.direction.Cause.Detail = "its marks are sparse"
+			f.trace.Request.WaitForLoss, f.trace.Flows[0].SourcePortCount = waitsForLoss, sourcePortCount
+			f.addFlow(1, markSecond+1, unmarkedCount, ledger.Delivered, pathSwitchIDs...)
+		}
+	}
+	runGateCases(t, WrongVerdict, []gateCase{
+		{"a wildcard that waits for loss", delivered, claimSparseMarks(true, 100, 3), ""},
+		{"one connection", delivered, claimSparseMarks(true, 1, 3), "is untrue"},
+		{"a full sample", delivered, claimSparseMarks(false, 100, 3), "is untrue"},
+		{"2 unmarked packets", delivered, claimSparseMarks(true, 100, 2), "is untrue"},
+	})
+}
+
 func TestOnlyAQueueOfASecondIsAStall(t *testing.T) {
 	limitQueue := func(capacity int) func(*fixture) {
 		return func(f *fixture) {
