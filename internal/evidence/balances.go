@@ -110,9 +110,10 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		balance.EnteredCount += uint64(enteredCount)
 		balance.MissingCount += uint64(min(missingCount, enteredCount))
 		recentCount := max(0, anchoredMissingCount-s.countLost(run, scope))
-		if balance.RecentCount += uint64(recentCount); tailMissingCount > 0 && s.mayHaveOvertakenLast(run, tailMissingCount) {
-			// They may have overtaken the last anchor.
-			balance.RecentCount += uint64(tailMissingCount)
+		balance.RecentCount += uint64(recentCount)
+		balance.LateCount += uint64(s.countLate(run, scope, anchoredMissingCount, recentCount))
+		if tailMissingCount > 0 && s.mayHaveOvertakenLast(run, tailMissingCount) {
+			balance.RecentCount, balance.LateCount = balance.RecentCount+uint64(tailMissingCount), balance.LateCount+uint64(tailMissingCount)
 		}
 		balance.UnaccountedCount += uint64(max(0, end.maskedCount-2*run.noise))
 		if end.overdueCount > 2*run.noise {

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"slices"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -23,7 +24,7 @@ func (s *summarizer) checkSilence(link *suspectLink, receiver *Epoch) {
 			continue
 		}
 		if _, isListed := flowCounts[mark.from.flowIndex]; !isListed {
-			flowCounts[mark.from.flowIndex] = s.listArrivalCounts(receiver, link.senderID, mark.from.flowIndex)
+			flowCounts[mark.from.flowIndex] = s.listArrivalCounts(receiver, link.senderID, mark)
 		}
 		// The receiver's flow counter leaves out later fragments, and the pings of other identifiers than the first.
 		hasFlowCount := mark.from.counterNumber != 0 && isConstant(flowCounts[mark.from.flowIndex], s.findVisitStart(mark), endTime)
@@ -33,13 +34,22 @@ func (s *summarizer) checkSilence(link *suspectLink, receiver *Epoch) {
 	}
 }
 
-// listArrivalCounts returns the readings of the flow counter of receiver for packets from senderID, oldest first.
-func (s *summarizer) listArrivalCounts(receiver *Epoch, senderID string, flowIndex uint16) (points []countPoint) {
-	if number := s.log.counters.numbers[counterKey{receiver.index, flowIndex, pb.EventKind_arrive, senderID}]; number != 0 {
-		for _, value := range s.log.counters.get(number).readings {
-			points = append(points, newCountPoint(receiver.clock, value.time, value.readTime, int64(value.count)))
+// listArrivalCounts returns the values of the flow counter of receiver for the packets from senderID that have the tuple of
+// mark, oldest first. They are its readings, and its counts in the records of the marks that crossed.
+func (s *summarizer) listArrivalCounts(receiver *Epoch, senderID string, mark passage) (points []countPoint) {
+	number := s.log.counters.numbers[counterKey{receiver.index, mark.from.flowIndex, pb.EventKind_arrive, senderID}]
+	if number == 0 {
+		return nil
+	}
+	for _, value := range s.log.counters.get(number).readings {
+		points = append(points, newCountPoint(receiver.clock, value.time, value.readTime, int64(value.count)))
+	}
+	for _, anchor := range s.passages[mark.from.counterNumber] {
+		if anchor.to != nil && anchor.to.counterNumber == number {
+			points = append(points, newCountPoint(receiver.clock, anchor.to.time, anchor.to.time, int64(anchor.to.flowCount)))
 		}
 	}
+	slices.SortStableFunc(points, func(left, right countPoint) int { return cmp.Compare(left.earliest, right.earliest) })
 	return points
 }
 

@@ -35,6 +35,7 @@ func (s *summarizer) checkMarks(links []*suspectLink) {
 				s.checkFingerprints(link, receiver)
 			}
 		}
+		s.doubtFinalLoss(link)
 		link.extendStripping()
 		if !link.hasCheck(pb.MarkCheck_marks_stripped) && s.hasUnmarkedStandby(link) {
 			link.setMarkChecks(pb.MarkCheck_marks_unchecked)

@@ -150,11 +150,28 @@ func (s *summarizer) countLost(run *anchoredRun, scope pb.CountScope) int64 {
 	if run.deficit <= 0 || !s.isDelayKnown(run.passages[0]) || !s.isDelayKnown(run.getLastAnchor()) {
 		return 0
 	}
-	longestDelay := s.measureLongestDelay(run)
-	if scope != pb.CountScope_link_scope && s.mayHoldPackets(run, scope, longestDelay+maxOrderedDelay) {
+	if scope != pb.CountScope_link_scope && s.mayHoldPackets(run, scope, s.measureLongestDelay(run)+maxOrderedDelay) {
 		return 0
 	}
-	deficit, startTime := run.deficit, run.getLastAnchor().from.time-s.evidence.GetTransitBound()-longestDelay
+	lostCount := s.measureLastingDeficit(run) - 2*run.noise - s.countOvertaken(run)
+	if lostCount < 0 || (run.anchorCount < minAnchorCount && lostCount < minDeviationCount*minDeviationCount) {
+		return 0
+	}
+	return lostCount
+}
+
+// countLate returns how many of the missingCount packets of run its last anchor may have overtaken. The rest of recentCount
+// is only not known to have left a hop, although many later marks have.
+func (s *summarizer) countLate(run *anchoredRun, scope pb.CountScope, missingCount, recentCount int64) int64 {
+	if recentCount == 0 || scope == pb.CountScope_link_scope || run.anchorCount < minAnchorCount {
+		return recentCount
+	}
+	return min(recentCount, max(0, missingCount-s.measureLastingDeficit(run)))
+}
+
+// measureLastingDeficit returns the least deficit of run in the time before its last anchor for which a packet can be under way.
+func (s *summarizer) measureLastingDeficit(run *anchoredRun) int64 {
+	deficit, startTime := run.deficit, run.getLastAnchor().from.time-s.evidence.GetTransitBound()-s.measureLongestDelay(run)
 	for _, anchor := range slices.Backward(run.passages[:run.lastIndex]) {
 		if anchor.to == nil {
 			continue
@@ -163,11 +180,7 @@ func (s *summarizer) countLost(run *anchoredRun, scope pb.CountScope) int64 {
 			break
 		}
 	}
-	lostCount := deficit - 2*run.noise - s.countOvertaken(run)
-	if lostCount < 0 || (run.anchorCount < minAnchorCount && lostCount < minDeviationCount*minDeviationCount) {
-		return 0
-	}
-	return lostCount
+	return deficit
 }
 
 // mayHoldPackets reports whether the hop of run, or any of its path, has no watermark since its last anchor, or took

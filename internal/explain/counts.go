@@ -16,8 +16,10 @@ func hasFlowCounts(result *pb.DirectionResult) bool {
 // formatFlowCounts returns the counts of a hop or a link as "5000, 3 missing".
 func formatFlowCounts(counts *pb.FlowCounts) string {
 	text := fmt.Sprintf("%d, %d missing", counts.GetEnteredCount(), counts.GetMissingCount())
-	if counts.GetLostOrLateCount() > 0 {
-		text = fmt.Sprintf("%d, %d lost or late", counts.GetEnteredCount(), counts.GetLostOrLateCount())
+	if lateCount := counts.GetLostOrLateCount(); lateCount > 0 && counts.GetMissingCount() > 0 {
+		text += fmt.Sprintf(", %d lost or late", lateCount)
+	} else if lateCount > 0 {
+		text = fmt.Sprintf("%d, %d lost or late", counts.GetEnteredCount(), lateCount)
 	}
 	switch counts.GetCoverage() {
 	case pb.CountCoverage_counts_complete:
@@ -31,8 +33,11 @@ func formatFlowCounts(counts *pb.FlowCounts) string {
 
 // formatMissing returns "50 of 50000 packets (0.1%) missing".
 func formatMissing(counts *pb.FlowCounts) string {
-	if counts.GetLostOrLateCount() > 0 {
-		return fmt.Sprintf("%d of %s lost or late", counts.GetLostOrLateCount(), FormatCount(counts.GetEnteredCount(), "packet"))
+	if lateCount := counts.GetLostOrLateCount(); lateCount > 0 && counts.GetMissingCount() > 0 {
+		total := &pb.FlowCounts{EnteredCount: counts.GetEnteredCount(), MissingCount: counts.GetMissingCount() + lateCount}
+		return fmt.Sprintf("%s (%d may be late)", formatMissing(total), lateCount)
+	} else if lateCount > 0 {
+		return fmt.Sprintf("%d of %s lost or late", lateCount, FormatCount(counts.GetEnteredCount(), "packet"))
 	}
 	if counts.GetMissingCount() == 0 || counts.GetEnteredCount() == 0 {
 		return fmt.Sprintf("%d of %s missing", counts.GetMissingCount(), FormatCount(counts.GetEnteredCount(), "packet"))

@@ -126,7 +126,7 @@ func (a *Analysis) OmitsConnections(sample *Sample) bool {
 	return a.hasWildcard() && (sample.Direction == pb.Direction_reply || counts.GetEnteredCount() < sample.MatchedCount-sample.MatchedCount/uncountedDivisor)
 }
 
-// AddBalance adds balance to counts.
+// AddBalance adds balance to counts, whose missing_count includes its lost_or_late_count until the verdict separates them.
 func AddBalance(counts *pb.FlowCounts, balance *pb.CountBalance) {
 	if counts.Coverage == pb.CountCoverage_counts_absent {
 		counts.Coverage = pb.CountCoverage_counts_complete
@@ -136,4 +136,5 @@ func AddBalance(counts *pb.FlowCounts, balance *pb.CountBalance) {
 	}
 	counts.EnteredCount += balance.GetEnteredCount()
 	counts.MissingCount += balance.GetMissingCount()
+	counts.LostOrLateCount += min(balance.GetLateCount(), balance.GetRecentCount(), balance.GetMissingCount())
 }

@@ -224,10 +224,14 @@ var countTests = []struct {
 		s.count(5000, s.a)
 		s.finish(s.a, s.c)
 	}},
-	{"a link that recovers as the sample ends", "dropped before_hop:b:unknown=30 delivered=2", 5, recoverAsSampleEnds},
-	{"the same without rings", "inconclusive mark_unverified b delivered=2 unproven=30", 5, func(s *script) {
-		s.lacksFingerprints = true
-		recoverAsSampleEnds(s)
+	{"a link that recovers as the sample ends", "inconclusive mark_unverified b delivered=2 unproven=30", 5, func(s *script) {
+		s.deliver(2)
+		for range 30 {
+			s.mark(s.a)
+		}
+		s.count(100000, s.a, s.b, s.c)
+		s.b.issueWatermark(20 * second)
+		s.finish(s.a, s.b, s.c)
 	}},
 	{"a lost packet whose retransmission arrives", "dropped before_hop:b:unknown=1 delivered=40", 5, func(s *script) {
 		s.deliver(20)
@@ -284,16 +288,6 @@ var countTests = []struct {
 		s.outages = []*pb.Interval{{Start: int64(-time.Minute), End: 0}}
 		s.endWindow()
 	}},
-}
-
-func recoverAsSampleEnds(s *script) {
-	s.deliver(2)
-	for range 30 {
-		s.mark(s.a)
-	}
-	s.count(100000, s.a, s.b, s.c)
-	s.b.issueWatermark(20 * second)
-	s.finish(s.a, s.b, s.c)
 }
 
 func stallFirstHop(s *script, packetCount int, duration time.Duration) {

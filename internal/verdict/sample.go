@@ -35,13 +35,28 @@ func describeSample(analysis *proof.Analysis, result *pb.DirectionResult, sample
 	}
 }
 
-// separateLatePackets moves each missing_count of result to lost_or_late_count, unless a mark or a count shows a loss.
+// separateLatePackets takes the packets that may be late out of each missing_count of result. Unless a mark or a count shows
+// a loss, all may be.
 func separateLatePackets(analysis *proof.Analysis, result *pb.DirectionResult) {
-	if result.GetLostCount()+result.GetUnprovenCount() > 0 || slices.ContainsFunc(analysis.Evidence.GetBalances(), func(balance *pb.CountBalance) bool {
+	showsLoss := result.GetLostCount()+result.GetUnprovenCount() > 0 || slices.ContainsFunc(analysis.Evidence.GetBalances(), func(balance *pb.CountBalance) bool {
 		return balance.GetDirection() == result.GetDirection() && balance.GetMissingCount() > balance.GetRecentCount()
-	}) {
-		return
+	})
+	for _, counts := range listFlowCounts(result) {
+		if showsLoss {
+			counts.MissingCount -= counts.GetLostOrLateCount()
+		} else if counts.GetMissingCount() > 0 {
+			counts.Coverage, counts.MissingCount, counts.LostOrLateCount = pb.CountCoverage_counts_partial, 0, counts.GetMissingCount()
+		}
 	}
+	for _, period := range result.GetTimeline() {
+		if !showsLoss {
+			period.FlowMissingCount = 0
+		}
+	}
+}
+
+// listFlowCounts returns the counts of the path of result, and of each hop and link that has some.
+func listFlowCounts(result *pb.DirectionResult) []*pb.FlowCounts {
 	allCounts := []*pb.FlowCounts{result.GetFlowCounts()}
 	for _, node := range result.GetNodes() {
 		allCounts = append(allCounts, node.GetFlowCounts())
@@ -49,14 +64,7 @@ func separateLatePackets(analysis *proof.Analysis, result *pb.DirectionResult) {
 	for _, edge := range result.GetEdges() {
 		allCounts = append(allCounts, edge.GetFlowCounts())
 	}
-	for _, counts := range allCounts {
-		if counts.GetMissingCount() > 0 {
-			counts.Coverage, counts.MissingCount, counts.LostOrLateCount = pb.CountCoverage_counts_partial, 0, counts.GetMissingCount()
-		}
-	}
-	for _, period := range result.GetTimeline() {
-		period.FlowMissingCount = 0
-	}
+	return slices.DeleteFunc(allCounts, func(counts *pb.FlowCounts) bool { return counts == nil })
 }
 
 // newPeriod returns interval in whole milliseconds since the submission, or nil if its clocks are unknown.
@@ -151,14 +159,9 @@ func addInterruption(result *pb.DirectionResult, added *pb.Interruption) {
 
 // markCountsPartial says of every hop and link that its counts omit some connections.
 func markCountsPartial(result *pb.DirectionResult) {
-	for _, node := range result.GetNodes() {
-		if node.FlowCounts != nil {
-			node.FlowCounts.Coverage = pb.CountCoverage_counts_partial
-		}
-	}
-	for _, edge := range result.GetEdges() {
-		if edge.FlowCounts != nil {
-			edge.FlowCounts.Coverage = pb.CountCoverage_counts_partial
+	for _, counts := range listFlowCounts(result) {
+		if counts != result.GetFlowCounts() {
+			counts.Coverage = pb.CountCoverage_counts_partial
 		}
 	}
 }

@@ -24,3 +24,21 @@ func TestMarkingStopsIfALinkDropsOnlyMarkedPackets(t *testing.T) {
 		})
 	}
 }
+
+// Too few marks, or a failure after some have crossed, do not show that the marks are the cause. Nor that the link is.
+func TestLinkThatDropsOnlyMarkedPacketsIsNeverNamed(t *testing.T) {
+	for name, test := range map[string]struct {
+		packetCap      uint32
+		firstLostCount int
+	}{"a small cap": {8, 0}, "from the middle of the sample": {300, 100}, "the last marks": {60, 56}} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, true)
+			n.plan.PacketCap = test.packetCap
+			n.switches[2].dropsMark = func(markCount int) bool { return markCount >= test.firstLostCount }
+			n.run()
+			if forward := n.verdict.GetDirections()[0]; len(forward.GetLossSites()) > 0 || forward.GetUnprovenCount() == 0 {
+				t.Errorf("sites = %v with %d unproven packets, expected no site and some", forward.GetLossSites(), forward.GetUnprovenCount())
+			}
+		})
+	}
+}

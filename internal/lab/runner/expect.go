@@ -120,7 +120,7 @@ func describeVerdict(trace *pb.Trace) scenario.Expectation {
 func describeCounts(result *pb.DirectionResult, described *scenario.Expectation) {
 	described.Coverage = result.GetFlowCounts().GetCoverage().String()
 	described.MinLostShare = float64(result.GetLostCount()) / float64(max(1, result.GetMarkedCount()))
-	described.MinMissingShare = float64(result.GetFlowCounts().GetMissingCount()) / float64(max(1, result.GetFlowCounts().GetEnteredCount()))
+	described.MinMissingShare = float64(result.GetFlowCounts().GetMissingCount()+result.GetFlowCounts().GetLostOrLateCount()) / float64(max(1, result.GetFlowCounts().GetEnteredCount()))
 	nodes := result.GetNodes()
 	for _, node := range nodes {
 		if missingCount := node.GetFlowCounts().GetMissingCount(); missingCount > described.MinMissingCount {

@@ -117,23 +117,9 @@ func (g *generator) removeConflictingFaults() {
 			// In a loop they would double a packet at every turn.
 			return hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultLoop })
 		default:
-			// No count tells which marks a link stripped if it also loses packets.
-			return isPartialStripping(injected) && hasOther(losesOnLink)
+			return false
 		}
 	})
-}
-
-func isPartialStripping(injected *history.NetworkFault) bool {
-	fault := &injected.Fault
-	return stripsOnLink(fault) && (fault.Probability < 1 || fault.MarkCount != 0 || injected.Span != history.Span{})
-}
-
-func stripsOnLink(fault *vswitch.Fault) bool {
-	return fault.Kind == vswitch.FaultStripMark && fault.OnLink
-}
-
-func losesOnLink(fault *vswitch.Fault) bool {
-	return (fault.OnLink && (fault.Kind == vswitch.FaultDrop || fault.Kind == vswitch.FaultTakeover)) || fault.Queue == pb.Queue_receive
 }
 
 func (g *generator) drawLoggedDrop(fault *vswitch.Fault) {

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -58,58 +57,6 @@ func TestLosslessLinkIsNeverNamed(t *testing.T) {
 			expectedCause: "site between a and r",
 		},
 	})
-}
-
-func TestStrippedMarkIsNeverAmongTheLosses(t *testing.T) {
-	runKnownIssues(t, map[string]knownIssue{
-		"a link that loses packets while it strips a few marks has stripped marks among its losses": {
-			script:  "flow packets_per_second=100\n" + twoHosts + forwardTraceLine + formatLinkFault("drop", "probability=0.5"),
-			trigger: formatLinkFault("strip_mark", "probability=0.05"), expectedCause: "site between a and b",
-		},
-	})
-}
-
-func TestEveryLossySiteIsNamed(t *testing.T) {
-	const lossyLink = twoHosts + forwardTraceLine + "network-fault kind=drop switch_id=a id=loss on_link probability=0.03\n"
-	runKnownIssues(t, map[string]knownIssue{
-		"a link that loses a few percent is not named if it reorders packets": {
-			script: "flow packets_per_second=200\n" + lossyLink, trigger: "network-fault kind=delay switch_id=a id=jitter on_link jitter=500ms\n",
-			expectedVerdict: "trace-1 forward_site=a>b", expectedCause: "reason=mark_unverified",
-		},
-		"an outage of 3 s that begins in the last second of the sample is not named": {
-			script:        "flow packets_per_second=50\n" + twoHosts + forwardTraceLine,
-			trigger:       "network-fault kind=drop switch_id=a id=loss on_link start=17.3s end=20.3s\n" + expectationSeparator + "\ntrace-1 forward_site=a>b\n",
-			expectedCause: "reason=mark_unverified",
-		},
-		"a link that is dead just before its sender restarts is not named": {
-			script:          "flow packets_per_second=50\n" + twoHosts + forwardTraceLine + "network-fault kind=drop switch_id=a id=loss on_link start=12s end=13s\n",
-			trigger:         "tracer-fault kind=restart_agent switches=a id=restart start=13s keeps_records\n",
-			expectedVerdict: "trace-1 forward_site=a>b", expectedCause: "reason=mark_unverified",
-		},
-	})
-}
-
-func TestSlightlyLossyLinkWithoutFlowCountersIsNamed(t *testing.T) {
-	runRareIssue(t, "a link that loses a few percent is often not named without flow counters",
-		"settings arm_ahead\nflow packets_per_second=50\n"+twoHosts+forwardTraceLine+"network-fault kind=drop switch_id=a id=loss on_link probability=0.03\n"+
-			"tracer-fault kind=use_protocol_1 id=old\n"+expectationSeparator+"\ntrace-1 forward_site=a>b", 1, "reason=mark_unverified")
-}
-
-func TestRareLinkFaultsKeepEveryPromise(t *testing.T) {
-	for name, issue := range map[string]struct {
-		description, expectedCause string
-		firstSeed                  uint64
-	}{
-		"two-brief-detours":            {"a lossless link is named if a second detour that strips marks coincides with its last reading", "site between a and b", 121},
-		"late-packets-beside-a-loss":   {"beside a real loss, missing_count includes late packets", "missing_count is", 1},
-		"untrue-mark-lost-with-jitter": {"a lossy link with a second of jitter gives mark_lost", "the reason mark_lost", 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			script, err := os.ReadFile("testdata/open/" + name + ".txt")
-			testrequire.NoError(t, err)
-			runRareIssue(t, issue.description, string(script), issue.firstSeed, issue.expectedCause)
-		})
-	}
 }
 
 func TestLosslessRerouteGivesNoLoss(t *testing.T) {

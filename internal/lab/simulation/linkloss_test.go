@@ -85,10 +85,13 @@ func TestLossyLinkIsNamed(t *testing.T) {
 	for name, faults := range map[string]string{
 		"3% loss":                            formatLinkFault("drop", "probability=0.03"),
 		"10% loss with jitter":               formatLinkFault("drop", "probability=0.1") + jitter,
+		"3% loss with long jitter":           formatLinkFault("drop", "probability=0.03") + formatLinkFault("delay", "delay=1ms jitter=500ms"),
+		"10% loss with long jitter":          formatLinkFault("drop", "probability=0.1") + formatLinkFault("delay", "delay=1ms jitter=900ms"),
+		"95% loss":                           formatLinkFault("drop", "probability=0.95"),
+		"99.8% loss":                         formatLinkFault("drop", "probability=0.998"),
+		"50% loss beside stripped marks":     formatLinkFault("drop", "probability=0.5") + formatLinkFault("strip_mark", "probability=0.05"),
 		"failure after jitter":               formatLinkFault("drop", "start=8s") + jitter,
 		"failure after long jitter":          formatLinkFault("drop", "start=8s") + formatLinkFault("delay", "delay=1ms jitter=450ms"),
-		"10% loss without flow counters":     formatLinkFault("drop", "probability=0.1") + uncountedReceiver,
-		"brief outage without flow counters": formatLinkFault("drop", "start=9s end=10s") + uncountedReceiver,
 		"late failure without flow counters": formatLinkFault("drop", "start=8s") + uncountedReceiver,
 	} {
 		for seed := range uint64(8) {
@@ -114,12 +117,26 @@ func runBehindUncountedSender(t *testing.T, seed uint64, faults string) bool {
 	})
 }
 
-func TestCountersAroundAnUncountedSenderProveItsLinksLoss(t *testing.T) {
-	// The restart ends the requested counters of a, soon after the sample.
-	const restart = "tracer-fault kind=restart_agent id=restart switches=a start=12s\n"
-	for seed := range uint64(40) {
-		if !runBehindUncountedSender(t, seed+1, formatLinkFault("drop", "probability=0.3")+restart) {
-			t.Errorf("seed %d: the link is not named", seed+1)
+// Without fingerprints, a lost packet and a late one that lost its mark leave the same counts.
+func TestLossyLinkWithoutFingerprintsIsNotNamed(t *testing.T) {
+	for seed := range uint64(8) {
+		if runBehindUncountedSender(t, seed+1, formatLinkFault("drop", "probability=0.3")) {
+			t.Errorf("seed %d: the link from a sender without fingerprints is named", seed+1)
+		}
+		if runOnLink(t, seed+1, "packets_per_second=100", "marks_per_second=30 packet_cap=300", formatLinkFault("drop", "probability=0.1")+uncountedReceiver) {
+			t.Errorf("seed %d: the link to a receiver without fingerprints is named", seed+1)
+		}
+	}
+}
+
+func TestBriefOutageIsNamed(t *testing.T) {
+	for name, faults := range map[string]string{
+		"from the last second of the sample": formatLinkFault("drop", "start=17.3s end=20.3s"),
+		"just before its sender restarts":    formatLinkFault("drop", "start=12s end=13s") + "tracer-fault kind=restart_agent switches=a id=restart start=13s keeps_records\n",
+	} {
+		script := "flow packets_per_second=50\n" + twoHosts + forwardTraceLine + faults + expectationSeparator + "\ntrace-1 forward_site=a>b"
+		if failures := runScriptText(t, script).Failures; len(failures) > 0 {
+			t.Errorf("outage %s: failures = %v, expected none", name, failures)
 		}
 	}
 }
@@ -205,12 +222,12 @@ func TestOutageThatOutlastsTheSampleIsNamed(t *testing.T) {
 	}
 }
 
-func TestMarksRemovedForLackOfHeadroomDoNotVoidTheSpanTest(t *testing.T) {
+func TestMarksRemovedForLackOfHeadroomDoNotHideALossyLink(t *testing.T) {
 	for seed := 1; seed <= 20; seed++ {
 		script := fmt.Sprintf("settings seed=%d\nflow pattern=poisson packets_per_second=60\n size minimum=%d maximum=%d\n", seed, traffic.DefaultSize/2, traffic.DefaultSize-12) +
 			" stage switch_ids=u\n stage switch_ids=a has_no_headroom\n stage switch_ids=b\n" +
 			"trace tag=1 submit_time=6s window=10s deadline=1m marks_per_second=20 packet_cap=80\n" +
-			"tracer-fault kind=use_protocol_1 id=old switches=a\ntracer-fault kind=restart_agent id=restart switches=a start=12s\n" +
+			"tracer-fault kind=restart_agent id=restart switches=a start=12s\n" +
 			formatLinkFault("drop", "probability=0.3") + expectationSeparator + "\ntrace-1 outcome=dropped forward_site=a>b"
 		if failures := runScriptText(t, script).Failures; len(failures) > 0 {
 			t.Errorf("seed %d: failures = %v, expected none", seed, failures)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -158,17 +157,13 @@ func TestWildcardWithASmallCapDoesNotWaitForGrants(t *testing.T) {
 }
 
 func TestForwardSampleOutlastsTheArmingOfBackends(t *testing.T) {
-	const seedCount, minMatchCount, measuredMatchCount = 40, 39, 35
+	const seedCount, minMatchCount = 40, 39
 	script := "arming_delay.p50=1.5s arming_delay.p99=5s\nflow packets_per_second=100 source_port_count=512 reply\n stage switch_ids=host\n stage switch_ids=lb\n stage " +
 		formatSwitchIDs("backend", 20) + "\n" + defaultTraceLine
 	matchCount := countVerdicts(t, script, "outcome=no_loss", seedCount)
-	checkMatchCount := func(t testing.TB, minCount int) {
-		if matchCount < minCount {
-			t.Errorf("%d of %d verdicts are no_loss, expected at least %d", matchCount, seedCount, minCount)
-		}
+	if matchCount < minMatchCount {
+		t.Errorf("%d of %d verdicts are no_loss, expected at least %d", matchCount, seedCount, minMatchCount)
 	}
-	checkMatchCount(t, measuredMatchCount)
-	expectedfailure.Run(t, "the forward sample ends before the slowest backends are armed", func(t testing.TB) { checkMatchCount(t, minMatchCount) })
 }
 
 func TestRunningFlowKeepsNoLossWhileItsRepliesArm(t *testing.T) {

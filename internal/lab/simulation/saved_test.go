@@ -14,11 +14,9 @@ const untrueReasonBug = "several faults at once give an untrue reason"
 
 // openBugs has the saved schedules that still break a promise.
 var openBugs = map[string]string{
-	"records-incomplete-after-store-outage":     untrueReasonBug,
-	"probes-at-two-restarted-gateways":          untrueReasonBug,
-	"late-packet-counted-after-a-reroute":       "missing_count includes a late packet",
-	"stripping-link-before-a-stalled-old-agent": "a link is named for a packet whose mark it stripped",
-	"duplicates-lost-at-two-hops":               untrueReasonBug,
+	"records-incomplete-after-store-outage": untrueReasonBug,
+	"probes-at-two-restarted-gateways":      untrueReasonBug,
+	"duplicates-lost-at-two-hops":           untrueReasonBug,
 }
 
 // TestSavedSchedules runs the failures of earlier campaigns. Any change of timing can make one pass by chance, so each

@@ -185,7 +185,7 @@ func (g *generator) addFirstHopRestart(f *Flow, trace *Trace) {
 	}
 }
 
-// addPartialStripping makes a link remove some marks. removeConflictingFaults keeps it from also losing packets.
+// addPartialStripping makes a link remove some marks.
 func (g *generator) addPartialStripping(f *Flow, trace *Trace) {
 	added := g.injectIntoFlow(f, g.drawSenderID(f), vswitch.Fault{Kind: vswitch.FaultStripMark, OnLink: true, Probability: 1})
 	switch g.random.IntN(3) {

@@ -900,6 +900,8 @@ type CountBalance struct {
 	// counters covers all of that. Later packets are compared by readings of different times, which are less exact.
 	AnchoredCount          uint64 `protobuf:"varint,14,opt,name=anchored_count,json=anchoredCount,proto3" json:"anchored_count,omitempty"`
 	AnchoredUncertainCount uint64 `protobuf:"varint,15,opt,name=anchored_uncertain_count,json=anchoredUncertainCount,proto3" json:"anchored_uncertain_count,omitempty"`
+	// Those of recent_count that the last mark may have overtaken.
+	LateCount uint64 `protobuf:"varint,16,opt,name=late_count,json=lateCount,proto3" json:"late_count,omitempty"`
 	// With hop_scope: a hop counter misses packets, so they did not just take another exit.
 	CoversAllExits bool `protobuf:"varint,100,opt,name=covers_all_exits,json=coversAllExits,proto3" json:"covers_all_exits,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1037,6 +1039,13 @@ func (x *CountBalance) GetAnchoredCount() uint64 {
 func (x *CountBalance) GetAnchoredUncertainCount() uint64 {
 	if x != nil {
 		return x.AnchoredUncertainCount
+	}
+	return 0
+}
+
+func (x *CountBalance) GetLateCount() uint64 {
+	if x != nil {
+		return x.LateCount
 	}
 	return 0
 }
@@ -2130,7 +2139,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x13unmatched_switch_id\x18\x06 \x01(\tR\x11unmatchedSwitchId\x12.\n" +
 	"\x13uncounted_switch_id\x18\a \x01(\tR\x11uncountedSwitchId\x120\n" +
 	"\x14early_delivery_count\x18\b \x01(\rR\x12earlyDeliveryCount\x12.\n" +
-	"\x13longest_request_gap\x18\t \x01(\x03R\x11longestRequestGap\"\x8d\x05\n" +
+	"\x13longest_request_gap\x18\t \x01(\x03R\x11longestRequestGap\"\xac\x05\n" +
 	"\fCountBalance\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12-\n" +
 	"\x05scope\x18\x02 \x01(\x0e2\x17.hoptrace.v1.CountScopeR\x05scope\x12\x1b\n" +
@@ -2148,7 +2157,9 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x11unaccounted_count\x18\f \x01(\x04R\x10unaccountedCount\x12!\n" +
 	"\frecent_count\x18\r \x01(\x04R\vrecentCount\x12%\n" +
 	"\x0eanchored_count\x18\x0e \x01(\x04R\ranchoredCount\x128\n" +
-	"\x18anchored_uncertain_count\x18\x0f \x01(\x04R\x16anchoredUncertainCount\x12(\n" +
+	"\x18anchored_uncertain_count\x18\x0f \x01(\x04R\x16anchoredUncertainCount\x12\x1d\n" +
+	"\n" +
+	"late_count\x18\x10 \x01(\x04R\tlateCount\x12(\n" +
 	"\x10covers_all_exits\x18d \x01(\bR\x0ecoversAllExits\"\xf2\x01\n" +
 	"\n" +
 	"MarkPeriod\x124\n" +

@@ -929,7 +929,7 @@ type TimelinePeriod struct {
 	// The packets that were marked in the period have the IDs in these ranges.
 	PacketIds []*Range `protobuf:"bytes,2,rep,name=packet_ids,json=packetIds,proto3" json:"packet_ids,omitempty"`
 	LostCount uint32   `protobuf:"varint,3,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
-	// As in FlowCounts, from the first hop to the last.
+	// As in FlowCounts, from the first hop to the last. Beside a loss, flow_missing_count includes the lost_or_late_count.
 	FlowEnteredCount uint64 `protobuf:"varint,4,opt,name=flow_entered_count,json=flowEnteredCount,proto3" json:"flow_entered_count,omitempty"`
 	FlowMissingCount uint64 `protobuf:"varint,5,opt,name=flow_missing_count,json=flowMissingCount,proto3" json:"flow_missing_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1009,8 +1009,7 @@ type FlowCounts struct {
 	EnteredCount uint64                 `protobuf:"varint,2,opt,name=entered_count,json=enteredCount,proto3" json:"entered_count,omitempty"`
 	// A lower bound on those of entered_count that did not come out.
 	MissingCount uint64 `protobuf:"varint,3,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
-	// Replaces missing_count if every marked packet was delivered, and all packets that had not come out with the last one may
-	// only have been overtaken by it.
+	// Further packets that had not come out with the last mark, and that it may only have overtaken.
 	LostOrLateCount uint64 `protobuf:"varint,4,opt,name=lost_or_late_count,json=lostOrLateCount,proto3" json:"lost_or_late_count,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -1,0 +1,89 @@
+package evidence
+
+import (
+	"slices"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// Fingerprints prove that marked packets were lost, but not that the link would have lost them without their marks. A
+// middlebox may refuse the option, or the MTU may have fallen. From then on no mark crosses, and the other packets do.
+
+// doubtFinalLoss withdraws the proofs of link if no marked packet got through after the first was lost, and nothing shows
+// that it loses unmarked packets too.
+func (s *summarizer) doubtFinalLoss(link *suspectLink) {
+	hasRecovered := slices.ContainsFunc(link.vanished, func(mark passage) bool { return mark.packetID < link.lastCrossedID })
+	if hasRecovered || link.hasCheck(pb.MarkCheck_marks_stripped) || link.hasCheck(pb.MarkCheck_nothing_arrived) {
+		return
+	}
+	if !slices.ContainsFunc(link.vanished, func(mark passage) bool { return mark.from.isProvenLost() }) ||
+		s.missesUnmarkedAfterAnchor(link) || s.missesUnmarkedByRequest(link) {
+		return
+	}
+	for _, mark := range link.vanished {
+		if mark.from.isProvenLost() {
+			mark.from.setMarkCheck(pb.MarkCheck_marks_unchecked)
+		}
+	}
+}
+
+// missesUnmarkedAfterAnchor reports whether the receiver of link missed more packets of a connection than its marks, from
+// the last mark that crossed to one that vanished.
+func (s *summarizer) missesUnmarkedAfterAnchor(link *suspectLink) bool {
+	for _, passages := range s.passages {
+		if len(passages) == 0 || !s.isOnLink(passages[0].from, link) || s.getDirection(passages[0].packetID) != link.direction {
+			continue
+		}
+		tailIndex := len(passages)
+		for tailIndex > 0 && passages[tailIndex-1].to == nil {
+			tailIndex--
+		}
+		if tailIndex == 0 {
+			continue
+		}
+		anchor := passages[tailIndex-1]
+		readings, clock := s.log.counters.get(anchor.to.counterNumber).readings, s.getClock(anchor.to)
+		for markIndex, mark := range passages[tailIndex:] {
+			dueTime := s.getLeaveTime(mark.from) + s.evidence.GetTransitBound()
+			index := slices.IndexFunc(readings, func(value reading) bool { return clock.Earliest(value.time) >= dueTime })
+			if index >= 0 && subtractCounts(mark.from.flowCount, anchor.from.flowCount)-subtractCounts(readings[index].count, anchor.to.flowCount) > int64(markIndex+1) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// missesUnmarkedByRequest reports whether the requested counters of link miss more packets than its marks between two readings.
+func (s *summarizer) missesUnmarkedByRequest(link *suspectLink) bool {
+	last := link.vanished[len(link.vanished)-1]
+	counterID := s.getRequestedCounterID(last)
+	sent := s.listRequestedCounts(s.log.epochs[last.from.epochIndex], link.receiverID, true, counterID)
+	return slices.ContainsFunc(s.log.epochs, func(receiver *Epoch) bool {
+		if receiver.facts.GetSwitchId() != link.receiverID || receiver.mayLackArrivals() {
+			return false
+		}
+		received := s.listRequestedCounts(receiver, link.senderID, false, counterID)
+		for startIndex, start := range sent {
+			beforeIndex := slices.IndexFunc(received, func(point countPoint) bool { return point.latest > start.earliest }) - 1
+			for _, end := range sent[startIndex+1:] {
+				afterIndex := slices.IndexFunc(received, func(point countPoint) bool { return point.earliest >= end.latest+s.evidence.GetTransitBound() })
+				if beforeIndex >= 0 && afterIndex >= 0 &&
+					end.count-start.count-(received[afterIndex].count-received[beforeIndex].count) > s.countMarksBetween(link, start, end) {
+					return true
+				}
+			}
+		}
+		return false
+	})
+}
+
+// countMarksBetween returns how many vanished marks of link the sender may have counted after start and until end.
+func (s *summarizer) countMarksBetween(link *suspectLink, start, end countPoint) (count int64) {
+	for _, mark := range link.vanished {
+		if s.getLeaveTime(mark.from) >= start.earliest && s.findVisitStart(mark) <= end.latest {
+			count++
+		}
+	}
+	return count
+}
