@@ -28,3 +28,17 @@ its ring entry. Another flow of the same network takes 46 ns, because the prefil
 
 The verifier of Linux 6.1 needs 412,370 steps for that program, up from 102,112; its limit is 1,000,000, and 6.12 needs 45,301. A first version of the pull added the parser's offset to a packet pointer, which took the egress
 program from 32,059 to 437,561 steps. Comparing sizes takes 33,927. Loading the hashed size through a copied pointer, to end the verifier's backtracking, gained nothing.
+
+## On real hosts
+
+Two hosts with Geneve and default MTUs, on Linux 6.12 under QEMU, with netem between them. Ten UDP flows of 40 packets a second had one trace each, in one run for each cell. The stated delay is uniform.
+
+| link | 0.3.0 | fingerprints |
+|---|---|---|
+| 10% loss, 0 to 200 ms | 10 of 10 named; 68 of 96 vanished marks proven | 10 of 10 named; 98 of 98 proven |
+| 10% loss, 0 to 900 ms | 8 of 10 named; 36 of 81 proven | 10 of 10 named; 92 of 92 proven |
+| No loss, 0 to 200 ms | Not finished | 10 of 10 `no_loss` |
+
+I expected 0.3.0 to name none of these, as in the simulation. It failed only with the larger delays. `TestOVN` has a relay instead of netem, because it also strips marks. Its lossy link is named by the earlier rules too, so it guards the fingerprints only now that those are deleted.
+
+One healthy TCP flow with bursts gave `unsampled_loss` for 3 packets in its first second, although the guests lost none. The likely cause, not confirmed, is that they overtook the first marked packet during its upcall, and so preceded the port's counter.

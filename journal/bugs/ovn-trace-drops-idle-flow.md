@@ -13,3 +13,5 @@ The one other call of that helper is at the Geneve interface's egress. The drive
 **Test.** `TestOVN` purges the cached flows before each packet of one trace, and compares the guests' counts for every healthy flow. `TestAgentRemovesTheFilterOfAnEarlierRelease`.
 
 **Cost.** Marked packets need their own cached flow again, so `connectors/mark-misses-flow-cache` is open again.
+
+**Upgrade.** On Linux 6.12, agents of 0.3.0 let 1 of 10 pings through during a trace, and left the filter when they were killed. The changelog's command removed it on one host and the new agent on the other. A new trace then lost 0 of 10, and gave `no_loss`.
