@@ -17,12 +17,13 @@ type switchPort struct{ switchID, port string }
 // records of such a packet to its destination. It follows findOtherPorts.
 func (s *summarizer) findCopies() {
 	var firstMarks map[switchPort]*record
+	floods := floodFinder{summarizer: s}
 	for packetID, grant := range s.listPackets {
 		records, destination := s.packets[packetID], s.getDestination(s.getOrigin(grant).GetDirection())
 		if destination == nil && s.isFloodedOnlyToGateway(records) {
 			destination = &pb.Destination{SwitchIds: []string{s.evidence.GetSoleGatewayId()}}
 		}
-		if !s.flagCopies(records) && !s.flagFloodedCopy(records, destination) {
+		if !s.flagCopies(records) && !s.flagFloodedCopy(records, destination, &floods) {
 			continue
 		}
 		if firstMarks == nil {
@@ -87,13 +88,14 @@ func (s *summarizer) isCopy(records []record, held *record) bool {
 }
 
 // flagFloodedCopy reports whether the packet of records may have been flooded to one switch. Its leave gets isCopy if that
-// says so and the packet was not delivered, or if it is from the destination's switch and the packet ends at another port.
-func (s *summarizer) flagFloodedCopy(records []record, destination *pb.Destination) bool {
+// may be a flood and the packet was not delivered, or if it is from the destination's switch and the packet ends at another port.
+func (s *summarizer) flagFloodedCopy(records []record, destination *pb.Destination, floods *floodFinder) bool {
 	last := &records[len(records)-1]
-	floodIndex := slices.IndexFunc(records, func(held record) bool { return s.log.events[held.eventIndex].GetIsFlooded() })
-	if floodIndex >= 0 && (last.isAtOtherPort || !s.log.traits[last.eventIndex].isDelivery) {
-		records[floodIndex].isCopy = true
-		return true
+	if last.isAtOtherPort || !s.log.traits[last.eventIndex].isDelivery {
+		if floodIndex := floods.findFlood(records, destination); floodIndex >= 0 {
+			records[floodIndex].isCopy = true
+			return true
+		}
 	}
 	if slices.Contains(destination.GetSwitchIds(), s.getLoggingSwitchID(last)) {
 		return false

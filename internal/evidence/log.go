@@ -41,7 +41,7 @@ type eventKey struct {
 	mtu                                        uint32
 	receiveDelayExponent                       uint32
 	markMissing, receiveDelayed, isRuleUnknown bool
-	isFlooded                                  bool
+	isFlooded, isRouted                        bool
 	isAddressed                                bool
 	peer, ruleID, ruleGroup, ruleText          string
 	isDefaultDeny                              bool
@@ -69,6 +69,8 @@ type Log struct {
 	// ReceiveTime is the collector's time by which the next batch has arrived. The caller of AddBatch sets it.
 	ReceiveTime time.Duration
 	Owners      Owners
+	// ListedSwitchIDs are the switches that the inventory has for the flow, other than its first hops.
+	ListedSwitchIDs []string
 	// ReplyCounters are added, and given their statuses, by the caller.
 	ReplyCounters []ReplyCounter
 
@@ -262,7 +264,7 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 	drop := event.GetDrop()
 	key := eventKey{
 		kind: event.GetKind(), link: event.GetLink(), hopIndex: event.GetHopIndex(), peer: event.GetPeer(),
-		fragmentOffset: event.GetFragmentOffset(), fragmentLength: event.GetFragmentLength(), isFlooded: event.GetIsFlooded(),
+		fragmentOffset: event.GetFragmentOffset(), fragmentLength: event.GetFragmentLength(), isFlooded: event.GetIsFlooded(), isRouted: event.GetIsRouted(),
 		isAddressed: event.GetIsAddressed(),
 		markMissing: event.GetMarkMissing(), receiveDelayed: event.GetReceiveDelayed(), receiveDelayExponent: event.GetReceiveDelayExponent(),
 		reason: drop.GetReason(), queue: drop.GetQueue(), mtu: drop.GetMtu(), isRuleUnknown: drop.GetIsRuleUnknown(),

@@ -62,7 +62,8 @@ func (s *summarizer) hasSameMarkAtSender(other, arrive *record) bool {
 func (s *summarizer) isOtherPacket(left, right *record) bool {
 	leftEvent, rightEvent := s.log.events[left.eventIndex], s.log.events[right.eventIndex]
 	if leftEvent.GetFragmentOffset() == rightEvent.GetFragmentOffset() && leftEvent.GetFragmentLength() == rightEvent.GetFragmentLength() {
-		return left.flowIndex != right.flowIndex || left.size != right.size
+		haveFingerprints := left.fingerprint != 0 && right.fingerprint != 0
+		return left.flowIndex != right.flowIndex || left.size != right.size || (haveFingerprints && left.fingerprint != right.fingerprint)
 	}
 	leftTuple, rightTuple := &s.log.tuples[left.flowIndex], &s.log.tuples[right.flowIndex]
 	return leftTuple.Network != rightTuple.Network || leftTuple.Source != rightTuple.Source || leftTuple.Destination != rightTuple.Destination

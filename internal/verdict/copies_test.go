@@ -5,14 +5,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/verdict"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // logOutcomes logs the arrival of packetID from the hop a, and each of outcomes: ">SWITCH" for a leave to a tunnel, "PORT" for
 // a delivery, and "REASON@PORT" or "REASON:RULE@PORT" for a drop. A flood is ">>SWITCH" or "*external".
-// With "absent" the hop logs nothing.
+// ">?SWITCH" is a leave that may be a flood. With "absent" the hop logs nothing.
 func (h *scriptHop) logOutcomes(packetID int, outcomes string) {
 	if h != h.script.a {
 		h.hopIndex, h.previous = 1, "a"
@@ -27,7 +26,9 @@ func (h *scriptHop) logOutcomes(packetID int, outcomes string) {
 		event := &pb.Event{Kind: pb.EventKind_leave, Link: pb.Link_vm_port, Peer: outcome}
 		if peer, isTunnel := strings.CutPrefix(outcome, ">"); isTunnel {
 			event.Link = pb.Link_geneve
+			peer, isUnexplained := strings.CutPrefix(peer, "?")
 			event.Peer, event.IsFlooded = strings.CutPrefix(peer, ">")
+			event.IsRouted = !isUnexplained && !event.GetIsFlooded()
 		} else if port, isFlooded := strings.CutPrefix(outcome, "*"); isFlooded {
 			event.Peer, event.Link, event.IsFlooded = port, pb.Link_external_port, true
 		} else if reason, port, isDrop := strings.Cut(outcome, "@"); isDrop {
@@ -171,16 +172,55 @@ func TestCopyAtAnotherSwitchDoesNotClearTheLinkToTheDestination(t *testing.T) {
 }
 
 func TestUnrecordedCopyDoesNotBlameTheOtherSwitch(t *testing.T) {
-	expectedfailure.Run(t, "a flood with one copy, which its switch does not report as one, has the records of a routed packet", func(t testing.TB) {
+	const ambiguous, dropped = "inconclusive delivered_elsewhere a unproven=5", "dropped at_hop:b:unknown=5"
+	for name, test := range map[string]struct{ destinationSwitchID, listedSwitchID, atB, expected string }{
+		"from the destination's switch":             {"a", "", "", ambiguous},
+		"from the destination's switch to a router": {"a", "b", "", ambiguous},
+		"to an unlisted switch":                     {"c", "c", "", ambiguous},
+		"to an unlisted switch with a rule":         {"", "", "acl_deny@", ambiguous},
+		"to an unlisted switch with the NIC":        {"", "", "acl_deny@db/eth0", "denied at_hop:b:acl_deny=5"},
+		"to an unlisted switch that delivers":       {"", "", "db/eth0", "no_loss delivered=5"},
+		"to a router":                               {"c", "b", "", dropped},
+		"to the destination's switch":               {"b", "", "", dropped},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript()
+			s.owners["db/eth0"], s.listedSwitchIDs = pb.AddressOwner_owned_by_port, []string{test.listedSwitchID}
+			if test.destinationSwitchID != "" {
+				s.destinations = []*pb.Destination{{
+					Direction: pb.Direction_forward, Addresses: []string{"10.0.2.9"}, Ports: []string{"db/eth0"}, SwitchIds: []string{test.destinationSwitchID},
+				}}
+			}
+			s.armAll()
+			for range 5 {
+				packetID := s.mark()
+				s.a.logOutcomes(packetID, ">?b")
+				s.b.logOutcomes(packetID, test.atB)
+			}
+			s.finish(s.a, s.b, s.c)
+			s.checkInAnyOrder(t, test.expected)
+		})
+	}
+}
+
+func TestUnlistedSwitchIsNamedIfPacketsShowThatItIsOnThePath(t *testing.T) {
+	for expected, outcomesAtB := range map[string][]string{
+		"dropped at_hop:b:unknown=1 delivered=1": {"db/eth0", ""},
+		"denied at_hop:c:acl_deny=1":             {">c"},
+	} {
 		s := newScript()
-		s.destinations = []*pb.Destination{{Direction: pb.Direction_forward, Addresses: []string{"10.0.2.9"}, Ports: []string{"db/eth0"}, SwitchIds: []string{"a"}}}
+		s.owners["db/eth0"] = pb.AddressOwner_owned_by_port
 		s.armAll()
-		s.b.arrive(s.mark(s.a))
-		s.finish(s.a, s.b, s.c)
-		if actual := describe(s.buildEvidence(t, s.reports)); strings.Contains(actual, "at_hop:b") {
-			t.Errorf("verdict = %q, expected no loss at b, which got only a flooded copy", actual)
+		for _, outcomes := range outcomesAtB {
+			packetID := s.mark()
+			s.a.logOutcomes(packetID, ">?b")
+			if s.b.logOutcomes(packetID, outcomes); outcomes == ">c" {
+				s.c.discard(packetID, denial)
+			}
 		}
-	})
+		s.finish(s.a, s.b, s.c)
+		s.checkInAnyOrder(t, expected)
+	}
 }
 
 func TestVerdictWaitsForTheCopiesAtTheDestinationsSwitch(t *testing.T) {

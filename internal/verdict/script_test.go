@@ -55,8 +55,9 @@ type script struct {
 	filter       *pb.PacketFilter
 	destinations []*pb.Destination
 	// tuple is the traced one.
-	tuple         flow.Tuple
-	soleGatewayID string
+	tuple           flow.Tuple
+	soleGatewayID   string
+	listedSwitchIDs []string
 	// owners are the answers of the inventory about the destination of tuple, by port.
 	owners map[string]pb.AddressOwner
 }
@@ -147,7 +148,7 @@ func (h *scriptHop) makeEvent(kind pb.EventKind) *pb.Event {
 	if peer == "" {
 		return &pb.Event{Kind: kind, Link: pb.Link_vm_port, Peer: "vm/eth0"}
 	}
-	return &pb.Event{Kind: kind, Link: pb.Link_geneve, Peer: peer}
+	return &pb.Event{Kind: kind, Link: pb.Link_geneve, Peer: peer, IsRouted: kind == pb.EventKind_leave}
 }
 
 func (h *scriptHop) arrive(packetID int) {
@@ -214,7 +215,7 @@ func (s *script) finish(hops ...*scriptHop) {
 // buildEvidence passes reports to a log and returns what would be stored.
 func (s *script) buildEvidence(t testing.TB, reports []report) *pb.Evidence {
 	t.Helper()
-	var log evidence.Log
+	log := evidence.Log{ListedSwitchIDs: s.listedSwitchIDs}
 	for port, owner := range s.owners {
 		log.Owners.AddAnswers([]*pb.PortAddress{{Port: port, Address: s.tuple.Destination.String(), Owner: owner}})
 	}

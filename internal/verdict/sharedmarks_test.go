@@ -9,9 +9,11 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// The hop b is Open vSwitch without the agent's flows. It logs nothing, and gives a packet of another flow the mark of packet 0.
+// The hop b is Open vSwitch without the agent's flows. It logs nothing, and gives another packet the mark of packet 1.
 func TestPacketWithTheMarkOfAnotherNamesNoHop(t *testing.T) {
-	for name, isOwnPacketLogged := range map[string]bool{"beside the marked packet": true, "instead of the marked packet": false} {
+	for name, test := range map[string]struct{ isOwnPacketLogged, isOfSameFlow bool }{
+		"beside the marked packet": {true, false}, "instead of the marked packet": {false, false}, "of the same flow and size": {false, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript()
 			next := *s.c
@@ -20,17 +22,21 @@ func TestPacketWithTheMarkOfAnotherNamesNoHop(t *testing.T) {
 			s.a.arm(0, 0)
 			s.c.arm(0, 0)
 			next.arm(0, 0)
-			if s.mark(s.a); isOwnPacketLogged {
-				s.c.arrive(0)
+			s.mark(s.a)
+			if s.mark(s.a); test.isOwnPacketLogged {
+				s.c.arrive(1)
 			}
-			s.tuple.SourcePort++
-			s.c.forward(0)
-			next.discard(0, &pb.Drop{Reason: pb.DropReason_acl_deny, RuleId: "foreign-rule"})
+			// hasEqualPackets changes the fingerprint of packet 1.
+			if s.hasEqualPackets = test.isOfSameFlow; !test.isOfSameFlow {
+				s.tuple.SourcePort++
+			}
+			s.c.forward(1)
+			next.discard(1, &pb.Drop{Reason: pb.DropReason_acl_deny, RuleId: "foreign-rule"})
 			s.tuple = testTuple
 			s.finish(s.a, s.c, &next)
 			stored := s.buildEvidence(t, s.reports)
-			if actual := describe(stored); !strings.HasPrefix(actual, "inconclusive") || !strings.HasSuffix(actual, "unproven=1") {
-				t.Errorf("verdict = %q, expected one unproven packet", actual)
+			if actual := describe(stored); !strings.HasPrefix(actual, "inconclusive") || !strings.HasSuffix(actual, "unproven=2") {
+				t.Errorf("verdict = %q, expected two unproven packets", actual)
 			}
 			if text := prototext.Format(stored); strings.Contains(text, "foreign-rule") || strings.Contains(text, "51515") {
 				t.Errorf("the evidence has the rule or the port of the other flow:\n%s", text)

@@ -156,7 +156,7 @@ func New(now time.Duration, config Config) *Tracer {
 	if hasGrants || t.startDelay != nil {
 		t.ending.dueTime = max(t.ending.dueTime, now+timing.takeoverTime)
 	}
-	t.log.Owners.IsProvisional = true
+	t.log.Owners.IsProvisional, t.log.ListedSwitchIDs = true, config.Plan.GetHintSwitchIds()
 	t.adoptOutages()
 	t.adoptState(config.State, config.Version)
 	return t
