@@ -35,6 +35,7 @@ func (s *summarizer) checkMarks(links []*suspectLink) {
 				s.checkFingerprints(link, receiver)
 			}
 		}
+		link.doubtEqualPackets()
 		s.doubtFinalLoss(link)
 		link.extendStripping()
 		if !link.hasCheck(pb.MarkCheck_marks_stripped) && s.hasUnmarkedStandby(link) {
@@ -71,6 +72,18 @@ func (l *suspectLink) hasCheck(check pb.MarkCheck) bool {
 func (l *suspectLink) setMarkChecks(check pb.MarkCheck) {
 	for _, mark := range l.vanished {
 		mark.from.setMarkCheck(check)
+	}
+}
+
+// doubtEqualPackets withdraws the proofs by deficit if l strips marks. The missing packet may be an unmarked equal.
+func (l *suspectLink) doubtEqualPackets() {
+	if !l.hasCheck(pb.MarkCheck_marks_stripped) {
+		return
+	}
+	for _, mark := range l.vanished {
+		if mark.from.getMarkCheck() == pb.MarkCheck_equal_packet_missing {
+			mark.from.setMarkCheck(pb.MarkCheck_marks_unchecked)
+		}
 	}
 }
 

@@ -12,11 +12,12 @@ import (
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/inventory"
 	"github.com/curiocloud/hoptrace/internal/inventory/table"
+	"github.com/curiocloud/hoptrace/internal/verdict"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // Placeholder stands for a removed port name or rule ID.
-const Placeholder = "(hidden)"
+const Placeholder = verdict.HiddenName
 
 // redactor knows the two ends of one traced flow. The near end is the traced NIC, and the far end its peer.
 type redactor struct {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/packetset"
@@ -132,7 +133,14 @@ func (c *traceCheck) checkVisitEvidence(packet *packetTruth, packetID int, arriv
 func (c *traceCheck) checkLinkEvidence(packet *packetTruth, packetID int, sent *event) error {
 	byTime, tolerance := c.getLatestEvidenceTime(), c.run.ClockTolerance
 	if sent.MarkMissing {
-		return errors.New("it was sent without its mark")
+		// A packet that lost its mark on this link and came back in a loop is missing there on its first turn's evidence.
+		index := slices.IndexFunc(packet.events, func(earlier event) bool {
+			return earlier.hop == sent.hop && earlier.Action == sent.Action && earlier.Peer == sent.Peer && !earlier.MarkMissing
+		})
+		if index < 0 {
+			return errors.New("it was sent without its mark")
+		}
+		sent = &packet.events[index]
 	}
 	if sent.getHandoverTime(packetID) > byTime {
 		return errors.New("the predecessor had not handed over its leave record")

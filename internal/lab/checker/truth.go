@@ -194,3 +194,10 @@ func (p *packetTruth) isLostAt(switchID, previousID string) bool {
 		return e.hop.SwitchID == previousID && e.Peer == switchID && p.isLostOnLink(e)
 	})
 }
+
+// isLostUnmarkedOnSameLink reports whether p came back to the link of sent without its mark, in a loop, and was lost there.
+func (p *packetTruth) isLostUnmarkedOnSameLink(sent *event) bool {
+	return p.has(func(later *event) bool {
+		return later.MarkMissing && later.hop == sent.hop && later.Peer == sent.Peer && p.isLostOnLink(later)
+	})
+}

@@ -270,7 +270,9 @@ func (c *traceCheck) checkGraph(direction *pb.DirectionResult) error {
 				return (e.Peer == to.GetSwitchId() || e.Receiver == to.GetSwitchId()) && e.getRecordKind() == pb.EventKind_leave
 			})),
 			checkCount("arrived_count", edge.GetArrivedCount(), countAt(to, func(_ *packetTruth, e *event) bool { return e.isArrival() && e.Peer == from.GetSwitchId() })),
-			checkCount("lost_count", edge.GetLostCount(), countAt(from, func(p *packetTruth, e *event) bool { return e.Peer == to.GetSwitchId() && p.isLostOnLink(e) })),
+			checkCount("lost_count", edge.GetLostCount(), countAt(from, func(p *packetTruth, e *event) bool {
+				return e.Peer == to.GetSwitchId() && (p.isLostOnLink(e) || p.isLostUnmarkedOnSameLink(e))
+			})),
 		); err != nil {
 			return fmt.Errorf("edge from %s to %s: %w", from.GetSwitchId(), to.GetSwitchId(), err)
 		}

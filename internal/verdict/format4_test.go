@@ -1,0 +1,36 @@
+package verdict_test
+
+import (
+	"compress/gzip"
+	"os"
+	"testing"
+
+	"github.com/curiocloud/hoptrace/internal/explain"
+	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/internal/verdict"
+)
+
+// The file has verdicts that the simulation of release 0.3.0 gave, with its wording. It must never be generated again.
+// A failure means that a rule lacks UsesFormat5Rules.
+func TestFormat4VerdictsVerifyAndKeepTheirWording(t *testing.T) {
+	file, err := os.Open("testdata/evidence-4.binpb.gz")
+	testrequire.NoError(t, err)
+	defer file.Close()
+	reader, err := gzip.NewReader(file)
+	testrequire.NoError(t, err)
+	traces := readTraces(t, reader)
+	if len(traces) != 1688 {
+		t.Fatalf("the file has %d traces, expected 1688", len(traces))
+	}
+	for index, trace := range traces {
+		if err := verdict.Verify(trace.GetVerdict(), trace.GetEvidence()); err != nil {
+			t.Errorf("trace %d: %v", index, err)
+		}
+		if summary := explain.FormatSummary(trace); summary != trace.GetSummary() {
+			t.Errorf("trace %d: summary = %q, expected %q", index, summary, trace.GetSummary())
+		}
+		if nextStep := explain.FormatNextStep(trace); nextStep != trace.GetNextStep() {
+			t.Errorf("trace %d: next step = %q, expected %q", index, nextStep, trace.GetNextStep())
+		}
+	}
+}
