@@ -156,10 +156,11 @@ func (k Kernel) Run(ctx context.Context, directory string, modules []string, con
 // boot runs the machine with the initramfs in directory until it stops, and returns the console's output.
 func (k Kernel) boot(ctx context.Context, directory string, console io.Writer) (string, error) {
 	// A processor that waits for the host while it holds a lock stops the others. Without the privilege, nice only warns.
+	// Without no_timer_check, the kernel panics if the host stalls the machine while it counts its first timer interrupts.
 	command := exec.CommandContext(ctx, "nice", "-n", "-10", program, "-accel", "tcg", "-cpu", processorModel, "-smp", strconv.Itoa(min(runtime.NumCPU(), MaxCPUCount)), "-m", "3072",
 		"-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
 		"-kernel", filepath.Join(k.root, "boot", "vmlinuz-"+k.release), "-initrd", filepath.Join(directory, "initrd"),
-		"-append", "console=ttyS0 loglevel=3 rootfstype=tmpfs panic=-1 mitigations=off init_on_alloc=0 tsc=reliable",
+		"-append", "console=ttyS0 loglevel=3 rootfstype=tmpfs panic=-1 mitigations=off init_on_alloc=0 tsc=reliable no_timer_check",
 		"-virtfs", "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap")
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	var output strings.Builder
