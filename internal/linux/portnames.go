@@ -81,7 +81,7 @@ func (d *datapath) runPortNameChecks(ctx context.Context) error {
 		case <-d.portNames.requests:
 		}
 		logicalNames := d.portNames.listRunning(d.clock.Now())
-		names, err := d.config.ovnHost.ReadPortNames(ctx, logicalNames)
+		names, err := d.ovnReader.ReadPortNames(ctx, logicalNames)
 		failure.report(ctx, d.logger, "the names of ports could not be verified; using the last known ones", err)
 		d.portNames.storeNames(logicalNames, names, d.clock.Now())
 		for _, port := range d.view.Load().interfaces {

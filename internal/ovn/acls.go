@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -69,16 +68,12 @@ func (f *aclFinder) findACL(ctx context.Context, state *localState, northbound *
 
 // readLogicalSwitchID returns "" if no logical switch has datapathKey.
 func readLogicalSwitchID(ctx context.Context, state *localState, datapathKey string) (uuid, error) {
-	tunnelKey, err := strconv.ParseUint(datapathKey, 16, 32)
-	if err != nil {
-		return "", fmt.Errorf("parse the metadata of a flow: %w", err)
-	}
 	c, err := state.dialSouthbound(ctx)
 	if err != nil {
 		return "", err
 	}
 	defer c.close()
-	datapaths, err := selectRows[datapathBinding](c, southboundDatabase, whereEqual("tunnel_key", encode(tunnelKey)))
+	datapaths, err := selectDatapath[datapathBinding](c, datapathKey)
 	if len(datapaths) == 0 {
 		return "", err
 	}
@@ -122,7 +117,7 @@ func askAnyServer[Answer any](ctx context.Context, northbound *Remote, query fun
 
 // listACLs returns the ACLs with content that the logical switch has, or else those of the port groups of its ports.
 func listACLs(c *connection, switchID uuid, content aclContent) (acls []acl, err error) {
-	switches, err := selectRows[logicalSwitch](c, northboundDatabase, whereEqual("_uuid", switchID.encode()))
+	switches, err := selectByID[logicalSwitch](c, northboundDatabase, switchID)
 	if len(switches) == 0 {
 		return nil, err
 	}

@@ -1,10 +1,13 @@
 package ovn
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 )
@@ -45,6 +48,18 @@ func (p *ClusterPosition) acceptStatus(status databaseStatus) error {
 		*p = current
 	}
 	return nil
+}
+
+// shuffleAddresses orders addresses, which are as in Remote, by a hash with chassisName. The hosts of a fleet thus spread
+// over the servers, and each keeps to one while that is usable, so that it reads no older data than before.
+func shuffleAddresses(addresses, chassisName string) string {
+	hashAddress := func(address string) []byte {
+		digest := sha256.Sum256([]byte(chassisName + "," + address))
+		return digest[:]
+	}
+	shuffled := strings.Split(addresses, ",")
+	slices.SortFunc(shuffled, func(a, b string) int { return bytes.Compare(hashAddress(a), hashAddress(b)) })
+	return strings.Join(shuffled, ",")
 }
 
 // dialDatabase connects to the first of Addresses whose server answers and has a current copy of database.

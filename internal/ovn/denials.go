@@ -204,7 +204,7 @@ func readSouthboundGroups(ctx context.Context, state *localState, logicalPort st
 
 // readNorthboundGroups leaves out the groups that exist for a default deny: those that are named so, and those with no other ACL.
 func readNorthboundGroups(c *connection, key groupsKey) (found portGroups, err error) {
-	ports, err := selectRows[switchPortID](c, northboundDatabase, whereEqual("name", encode(key.logicalPort)))
+	ports, err := selectRows[rowID[switchPort]](c, northboundDatabase, whereEqual("name", encode(key.logicalPort)))
 	if len(ports) == 0 {
 		return portGroups{}, err
 	}
@@ -212,7 +212,7 @@ func readNorthboundGroups(c *connection, key groupsKey) (found portGroups, err e
 	for _, group := range groups {
 		onlyDenies, isLabelled := len(group.ACLs) > 0, defaultDenyPattern.MatchString(group.Name)
 		for _, aclID := range group.ACLs {
-			rules, err := selectRows[acl](c, northboundDatabase, whereEqual("_uuid", aclID.encode()))
+			rules, err := selectByID[acl](c, northboundDatabase, aclID)
 			if err != nil {
 				return portGroups{}, err
 			}
@@ -244,9 +244,6 @@ type (
 	boundPortGroup struct {
 		Name string `json:"name"`
 	}
-	switchPortID struct {
-		UUID uuid `json:"_uuid"`
-	}
 	namedPortGroup struct {
 		Name        string    `json:"name"`
 		ACLs        set[uuid] `json:"acls"`
@@ -255,5 +252,4 @@ type (
 )
 
 func (boundPortGroup) getTable() string { return "Port_Group" }
-func (switchPortID) getTable() string   { return "Logical_Switch_Port" }
 func (namedPortGroup) getTable() string { return "Port_Group" }

@@ -27,8 +27,6 @@ const (
 	maxRecirculationCount = 16
 	// The hashes from 1 to maxHash reach each backend of a load balancer whose group has Open vSwitch's smallest table.
 	maxHash = 16
-	// maxCachedFlowCount bounds the logical flows that an Explainer remembers.
-	maxCachedFlowCount = 4096
 	// northd adds aclPriorityOffset to the priority of an ACL.
 	aclPriorityOffset = 1000
 	// dropActions are those of a logical flow that only drops.
@@ -101,10 +99,11 @@ type matchedFlow struct {
 	cookie   uint32
 	// datapathKey is the tunnel key of its logical switch or router, in hexadecimal.
 	datapathKey string
+	table       int
 }
 
 var (
-	matchedFlowPattern = regexp.MustCompile(`(?m)^ *\d+\. .*priority (\d+), cookie 0x([0-9a-f]{1,8})$`)
+	matchedFlowPattern = regexp.MustCompile(`(?m)^ *(\d+)\. .*priority (\d+), cookie 0x([0-9a-f]{1,8})$`)
 	datapathPattern    = regexp.MustCompile(`\bmetadata=0x([0-9a-f]+)`)
 	durationPattern    = regexp.MustCompile(`duration=([0-9.]+s)`)
 )
@@ -206,9 +205,10 @@ func endsWithTuple(trace string, tuple flow.Tuple) bool {
 // findPortSecurityReason tells a disabled port from a refused source address. One flow drops both, after another has
 // matched the disabled port by its name.
 func findPortSecurityReason(matched []matchedFlow, lookUp func(matchedFlow) (logicalFlow, error)) (pb.DropReason, error) {
-	const disabledPortPriority = 100
+	// The check is the first stage of the ingress pipeline.
+	const checkTable, disabledPortPriority = 8, 100
 	for _, earlier := range matched {
-		if earlier.priority != disabledPortPriority {
+		if earlier.table != checkTable || earlier.priority != disabledPortPriority {
 			continue
 		}
 		if found, err := lookUp(earlier); err != nil || (found.getStage() == "ls_in_check_port_sec" && strings.HasPrefix(found.Match, "inport == ")) {
@@ -240,9 +240,11 @@ func findDecidingFlow(matched []matchedFlow, lookUp func(matchedFlow) (logicalFl
 // parseTrace returns the flows with a cookie that the packet matched, and whether its last pass has no action.
 func parseTrace(trace string) (matched []matchedFlow, isDropped bool) {
 	for _, groups := range matchedFlowPattern.FindAllStringSubmatch(trace, -1) {
-		priority, priorityError := strconv.Atoi(groups[1])
-		if cookie, err := strconv.ParseUint(groups[2], 16, 32); err == nil && priorityError == nil {
-			matched = append(matched, matchedFlow{priority: priority, cookie: uint32(cookie)})
+		table, tableError := strconv.Atoi(groups[1])
+		priority, priorityError := strconv.Atoi(groups[2])
+		cookie, cookieError := strconv.ParseUint(groups[3], 16, 32)
+		if errors.Join(tableError, priorityError, cookieError) == nil {
+			matched = append(matched, matchedFlow{priority: priority, cookie: uint32(cookie), table: table})
 			if datapath := datapathPattern.FindStringSubmatch(groups[0]); datapath != nil {
 				matched[len(matched)-1].datapathKey = datapath[1]
 			}
@@ -372,12 +374,23 @@ func formatFlow(packet *Packet, portNumber int) string {
 	return text
 }
 
+// findInputInterface returns the interface by which packet came. A tunnel to its peer has precedence over a flow-based one.
+func (s *localState) findInputInterface(packet *Packet) (input switchInterface, found bool) {
+	for _, listed := range s.interfaces {
+		isGeneveInput := listed.Type == "geneve" && packet.Peer.IsValid()
+		if listed.Name == packet.InterfaceName || (isGeneveInput && listed.getRemoteAddress() == packet.Peer) {
+			return listed, true
+		}
+		if isGeneveInput && listed.isFlowBasedTunnel() {
+			input, found = listed, true
+		}
+	}
+	return input, found
+}
+
 func (e *Explainer) tracePacket(ctx context.Context, state *localState, packet *Packet, connectionStates []string) (string, error) {
-	index := slices.IndexFunc(state.interfaces, func(listed switchInterface) bool {
-		remote, _ := netip.ParseAddr(listed.Options["remote_ip"]) // An interface that is no tunnel has none.
-		return listed.Name == packet.InterfaceName || (listed.Type == "geneve" && remote.IsValid() && remote == packet.Peer)
-	})
-	if index < 0 {
+	input, found := state.findInputInterface(packet)
+	if !found {
 		return "", fmt.Errorf("the switch has neither an interface %q nor a Geneve tunnel to %s", packet.InterfaceName, packet.Peer)
 	}
 	processID, err := os.ReadFile(filepath.Join(e.RunDirectory, "ovs-vswitchd.pid"))
@@ -389,38 +402,11 @@ func (e *Explainer) tracePacket(ctx context.Context, state *localState, packet *
 		return "", fmt.Errorf("connect to ovs-vswitchd: %w", err)
 	}
 	defer c.close()
-	arguments := []json.RawMessage{encode(state.bridgeName), encode(formatFlow(packet, state.interfaces[index].PortNumber.getFirst()))}
+	arguments := []json.RawMessage{encode(state.bridgeName), encode(formatFlow(packet, input.PortNumber.getFirst()))}
 	for _, connectionState := range connectionStates {
 		arguments = append(arguments, encode("--ct-next"), encode(connectionState))
 	}
 	return call[string](c, "ofproto/trace", arguments...)
-}
-
-// findLogicalFlow returns the zero logicalFlow if matched stems from another kind of row. A cookie is the first 32 bits
-// of a UUID, which the server cannot search, so it is asked for the flows of the priority.
-func (e *Explainer) findLogicalFlow(ctx context.Context, state *localState, matched matchedFlow) (logicalFlow, error) {
-	if cached, found := e.logicalFlows[matched]; found {
-		return cached, nil
-	}
-	c, err := state.dialSouthbound(ctx)
-	if err != nil {
-		return logicalFlow{}, err
-	}
-	defer c.close()
-	candidates, err := selectRows[logicalFlow](c, southboundDatabase, whereEqual("priority", encode(matched.priority)))
-	if err != nil {
-		return logicalFlow{}, err
-	}
-	candidates = slices.DeleteFunc(candidates, func(candidate logicalFlow) bool {
-		return !strings.HasPrefix(string(candidate.UUID), fmt.Sprintf("%08x", matched.cookie))
-	})
-	if e.logicalFlows == nil || len(e.logicalFlows) == maxCachedFlowCount {
-		e.logicalFlows = map[matchedFlow]logicalFlow{}
-	}
-	if e.logicalFlows[matched] = (logicalFlow{}); len(candidates) == 1 {
-		e.logicalFlows[matched] = candidates[0]
-	}
-	return e.logicalFlows[matched], nil
 }
 
 // readInstallTime returns a time by which each present flow with cookie had been installed.

@@ -42,7 +42,7 @@ func TestOnlyARefusedSourceAddressIsSpoofing(t *testing.T) {
 		t.Errorf("the destination's port security gives %+v, expected no reason", drop)
 	}
 	for match, expected := range map[string]pb.DropReason{`inport == "vm1"`: pb.DropReason_port_down, "1": pb.DropReason_spoof_check} {
-		actual, err := findPortSecurityReason([]matchedFlow{{priority: 100}}, func(matchedFlow) (logicalFlow, error) {
+		actual, err := findPortSecurityReason([]matchedFlow{{priority: 100, table: 8}}, func(matchedFlow) (logicalFlow, error) {
 			return logicalFlow{Match: match, ExternalIDs: stringMap{"stage-name": "ls_in_check_port_sec"}}, nil
 		})
 		if actual != expected || err != nil {

@@ -173,6 +173,7 @@ func TestTopologyAndRefusals(t *testing.T) {
 		{"set open . external_ids:system-id=hv9", `--switch-id is "hv1", expected the name of the chassis, "hv9"`},
 		{"set bridge br-int datapath_type=netdev", "datapath_type=netdev"},
 		{"set open . other_config:hw-offload=true", "hw-offload"},
+		{"set open . other_config:hw-offload=True", "hw-offload"},
 	} {
 		s.change("ovs-vsctl", "--no-wait "+test[0])
 		if _, err := reader.ReadTopology(t.Context()); !errors.Is(err, ErrUnsupportedHost) || !strings.Contains(err.Error(), test[1]) {
@@ -202,7 +203,7 @@ func TestParseTrace(t *testing.T) {
 		"ct(commit,zone=2),recirc(0x8)": false, "userspace(pid=1,controller(reason=1))": false, "ct(commit,zone=2),set(ipv4(ttl=63))": false,
 	} {
 		matched, isDropped := parseTrace(exampleTrace + actions + "\n")
-		if isDropped != expectedDrop || !slices.Equal(matched, []matchedFlow{{100, 0xa1b2c3d, "1"}, {2001, 0x7d5e6f8a, "1"}}) {
+		if isDropped != expectedDrop || !slices.Equal(matched, []matchedFlow{{100, 0xa1b2c3d, "1", 43}, {2001, 0x7d5e6f8a, "1", 44}}) {
 			t.Errorf("with the actions %q the flows are %x and isDropped is %t, expected %t", actions, matched, isDropped, expectedDrop)
 		}
 	}

@@ -3,6 +3,7 @@ package ovn
 import (
 	"encoding/json"
 	"fmt"
+	"net/netip"
 	"reflect"
 	"strings"
 )
@@ -18,8 +19,10 @@ const (
 type row interface{ getTable() string }
 
 func listColumns[Row row]() (columns []string) {
-	for field := range reflect.TypeFor[Row]().Fields() {
-		columns = append(columns, field.Tag.Get("json"))
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[Row]()) {
+		if !field.Anonymous {
+			columns = append(columns, field.Tag.Get("json"))
+		}
 	}
 	return columns
 }
@@ -51,6 +54,21 @@ func selectRows[Row row](c *connection, database string, conditions ...condition
 		return nil, fmt.Errorf("select from %s of %s: the results are %.300s", zero.getTable(), database, encode(results))
 	}
 	return results[0].Rows, nil
+}
+
+// rowID is a row of the table of Row, of which only the ID is read.
+type rowID[Row row] struct {
+	UUID uuid `json:"_uuid"`
+}
+
+func (rowID[Row]) getTable() string {
+	var zero Row
+	return zero.getTable()
+}
+
+// selectByID returns the row with id, if that exists. The server scans the whole table for any other condition.
+func selectByID[Row row](c *connection, database string, id uuid) ([]Row, error) {
+	return selectRows[Row](c, database, whereEqual("_uuid", id.encode()))
 }
 
 // decodeTagged decodes the content of [tag, content], and reports whether data has that form.
@@ -210,6 +228,10 @@ type (
 		Name         string `json:"name"`
 		DatapathType string `json:"datapath_type"`
 	}
+	bridgePort struct {
+		Name        string    `json:"name"`
+		ExternalIDs stringMap `json:"external_ids"`
+	}
 	switchInterface struct {
 		Name        string    `json:"name"`
 		Type        string    `json:"type"`
@@ -221,4 +243,14 @@ type (
 
 func (switchSettings) getTable() string  { return "Open_vSwitch" }
 func (bridge) getTable() string          { return "Bridge" }
+func (bridgePort) getTable() string      { return "Port" }
 func (switchInterface) getTable() string { return "Interface" }
+
+// getRemoteAddress returns the zero address unless i is a tunnel to one peer.
+func (i switchInterface) getRemoteAddress() netip.Addr {
+	address, _ := netip.ParseAddr(i.Options["remote_ip"])
+	return address
+}
+
+// isFlowBasedTunnel reports whether i is a tunnel to every peer.
+func (i switchInterface) isFlowBasedTunnel() bool { return i.Options["remote_ip"] == "flow" }
