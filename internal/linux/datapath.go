@@ -54,6 +54,7 @@ type datapath struct {
 	counters    counterTable
 	tracepoints tracepointUse
 	paths       *pathmtu.Table
+	ovnReader   ovn.Reader
 
 	drainMutex sync.Mutex // Guards drains.
 	drains     []drainRequest
@@ -65,11 +66,12 @@ type datapath struct {
 
 	// Only runRefreshes uses these.
 	topology                    topology
-	ovnReader                   ovn.Reader
 	markReaders                 nftrace.MarkReaderFinder
 	multipathPeerCount          int
 	receiveDropCount            uint64
 	refreshWarning, markWarning warning
+	// needsReconfiguration is set until Open vSwitch has been asked to apply a rate limit that the agent had blocked.
+	needsReconfiguration bool
 
 	explanations explanationQueue
 	// Only runExplanations uses these.

@@ -163,3 +163,14 @@ func TestPortsAndCountersEndAndMetricsShowIt(t *testing.T) {
 	requireSuccess(t, f.host.Connect("vm1", f.Peers, "guest1", 1500))
 	f.waitForMetrics(t, "ports 3")
 }
+
+func TestAgentDoesNotStartBesideAnUnreadableOpenVSwitch(t *testing.T) {
+	t.Parallel()
+	f := startSwitch(t)
+	requireSuccess(t, f.host.RunIP("link add ovs-system type veth"))
+	f.startAgent(t, "--run-directory="+t.TempDir())
+	const expectedText = "for hardware offload: connect to the database of Open vSwitch"
+	if err := f.Agent.Wait(); err == nil || !strings.Contains(f.ReadAgentLog(), expectedText) {
+		t.Errorf("the agent ended with %v, expected a failure with %q", err, expectedText)
+	}
+}

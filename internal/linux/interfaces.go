@@ -93,12 +93,13 @@ func (d *datapath) runRefreshes(ctx context.Context) error {
 			}
 		}
 		startTime := time.Now()
+		policingError := d.unblockRateLimits(ctx)
 		described, readError := d.readTopology(ctx)
 		if readError == nil {
 			d.topology = described
 		}
 		d.checkMarkReaders(ctx)
-		err := errors.Join(readError, d.applyTopology())
+		err := errors.Join(policingError, readError, d.applyTopology())
 		if d.nftables != nil {
 			err = errors.Join(err, d.nftables.InstallTables(ctx))
 		}
@@ -112,7 +113,7 @@ func (d *datapath) runRefreshes(ctx context.Context) error {
 
 // checkMarkReaders keeps the hooks out of skb->mark while a rule, a filter or a route could treat a packet differently for it.
 func (d *datapath) checkMarkReaders(ctx context.Context) {
-	if _, err := netlink.LinkByName(kernelDatapathName); err == nil {
+	if hasKernelDatapath() {
 		d.markReaders.SwitchDirectory = d.config.ovnHost.RunDirectory
 	}
 	reader, err := d.markReaders.FindReader(ctx)
@@ -145,7 +146,7 @@ func (d *datapath) applyTopology() error {
 	layout := describeLinks(links, d.topology, d.config.tunnelInterfaces)
 	roles, err := d.config.assignRoles(links, d.topology, layout)
 	previous := d.view.Load()
-	if err := errors.Join(err, d.config.checkRoutingRules(), previous.checkUnderlays()); err != nil {
+	if err := errors.Join(err, d.config.checkRoutingRules(), checkFlowtables(), previous.checkUnderlays()); err != nil {
 		return err
 	}
 	pathMTUs, err := pathmtu.FindLocalMTUs(d.topology.peers, links, d.config.underlayInterfaces)

@@ -2,7 +2,6 @@ package linux
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"strconv"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/agentprocess"
+	"github.com/curiocloud/hoptrace/internal/linux/nftrace"
 	"github.com/curiocloud/hoptrace/internal/ovn"
 )
 
@@ -76,12 +76,28 @@ func (d *datapath) readTopology(ctx context.Context) (topology, error) {
 	return read, nil
 }
 
-// checkOffload refuses a host whose Open vSwitch offloads its flows. Without --ovn its database need not be readable.
+// checkOffload refuses a host whose Open vSwitch offloads its flows, and fails if that cannot be ruled out.
 func (d *datapath) checkOffload(ctx context.Context) error {
-	if _, err := netlink.LinkByName(kernelDatapathName); err == nil {
-		if err := d.config.ovnHost.CheckOffload(ctx); errors.Is(err, ovn.ErrUnsupportedHost) {
-			return err
-		}
+	if !hasKernelDatapath() {
+		return nil
+	}
+	if err := d.config.ovnHost.CheckOffload(ctx); err != nil {
+		return fmt.Errorf("check the Open vSwitch at --run-directory %s for hardware offload: %w", d.config.ovnHost.RunDirectory, err)
 	}
 	return nil
+}
+
+// hasKernelDatapath reports whether the host has the kernel datapath of Open vSwitch.
+func hasKernelDatapath() bool {
+	_, err := netlink.LinkByName(kernelDatapathName)
+	return err == nil
+}
+
+// checkFlowtables refuses a host on which nftables offloads connections to hardware.
+func checkFlowtables() error {
+	flowtable, err := nftrace.FindOffloadedFlowtable()
+	if flowtable != "" {
+		return refuseHost("the nftables flowtable %s has the flag offload, and offloaded packets bypass the kernel's hooks", flowtable)
+	}
+	return err
 }

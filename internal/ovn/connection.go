@@ -1,5 +1,5 @@
 // Package ovn reads OVN's databases and a host's Open vSwitch. It derives the inventory, a host's ports and
-// peers, and the ACL that dropped a packet. It changes nothing there.
+// peers, and the ACL that dropped a packet. It changes no configuration.
 package ovn
 
 import (

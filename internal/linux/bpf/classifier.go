@@ -105,7 +105,7 @@ const blockInterfaceIndex = -1
 
 // AttachFilter runs program as a filter in the clsact qdisc of an interface. It changes no filter with another name.
 func AttachFilter(program *ebpf.Program, interfaceIndex int, direction Direction, options FilterOptions) (Attachment, error) {
-	qdisc := &netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: interfaceIndex, Handle: netlink.MakeHandle(0xFFFF, 0), Parent: netlink.HANDLE_CLSACT}}
+	qdisc := &netlink.Clsact{QdiscAttrs: makeQdiscAttributes(interfaceIndex)}
 	// Replacing fails if the interface has an ingress qdisc, which would run an egress program on ingress.
 	if err := netlink.QdiscReplace(qdisc); err != nil && (direction == Egress || !errors.Is(netlink.QdiscAdd(qdisc), unix.EEXIST)) {
 		return nil, fmt.Errorf("add a clsact qdisc, which excludes an ingress qdisc: %w", err)
@@ -209,9 +209,14 @@ func (a filterAttachment) IsAttached() bool {
 	})
 }
 
+// Close also deletes a clsact qdisc that it leaves empty, which would block an ingress rate limit.
 func (a filterAttachment) Close() error {
 	if !a.IsAttached() {
 		return nil
 	}
-	return netlink.FilterDel(a.filter)
+	if err := netlink.FilterDel(a.filter); err != nil || a.filter.LinkIndex == blockInterfaceIndex {
+		return err
+	}
+	_, err := removeClsact(a.filter.LinkIndex)
+	return err
 }

@@ -233,8 +233,9 @@ func (h *Hooks) Attach(index int, role Role) (*Interface, error) {
 	if err := h.tables.interfaces.Put(uint32(index), role); err != nil {
 		return nil, fmt.Errorf("add to the table of %d interfaces: %w", maxInterfaceCount, err)
 	}
-	for direction, program := range h.programs[role] {
-		attachment, err := bpf.Attach(program, index, direction)
+	// An ingress qdisc excludes only a filter at the egress, so that is tried before anything changes.
+	for _, direction := range []bpf.Direction{bpf.Egress, bpf.Ingress} {
+		attachment, err := bpf.Attach(h.programs[role][direction], index, direction)
 		if err != nil {
 			attached.Close()
 			return nil, err

@@ -30,6 +30,9 @@ func loadKernelLayout() (*kernelLayout, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the kernel's BTF, which requires CONFIG_DEBUG_INFO_BTF: %w", err)
 	}
+	if err := checkTunnelFlags(types); err != nil {
+		return nil, err
+	}
 	findOffset := func(typeName, fieldName string) int {
 		var structure *btf.Struct
 		if typeError := types.TypeByName(typeName, &structure); typeError != nil {
@@ -59,6 +62,22 @@ func loadKernelLayout() (*kernelLayout, error) {
 		k.connectionZone, _ = findMember(connection.Members, "zone")
 	}
 	return k, err
+}
+
+// checkTunnelFlags refuses a kernel on which bpf_skb_get_tunnel_key would fail for each packet, which the verifier does not
+// check. Distributions backport the flag, so the kernel's version does not tell.
+func checkTunnelFlags(types *btf.Spec) error {
+	const flagName = "BPF_F_TUNINFO_FLAGS"
+	for listed, err := range types.All() {
+		if err != nil {
+			return fmt.Errorf("read the kernel's BTF: %w", err)
+		}
+		enumeration, isEnumeration := listed.(*btf.Enum)
+		if isEnumeration && slices.ContainsFunc(enumeration.Values, func(value btf.EnumValue) bool { return value.Name == flagName }) {
+			return nil
+		}
+	}
+	return fmt.Errorf("the kernel lacks %s, so no packet could leave with its mark; expected Linux 6.1 or later", flagName)
 }
 
 // findMember returns the offset of the member with name in bytes. It searches anonymous structs and unions too.

@@ -74,8 +74,8 @@ func (f *MarkReaderFinder) readRuleset() error {
 	var generation []byte
 	err := queryRuleset(unix.NFT_MSG_GETGEN, 0, func(_ byte, attributes map[uint16][]byte) { generation = attributes[unix.NFTA_GEN_ID] })
 	switch {
-	case errors.Is(err, unix.EPROTONOSUPPORT) || errors.Is(err, unix.EINVAL):
-		return nil // The kernel has no nftables.
+	case isUnsupported(err):
+		return nil
 	case err != nil:
 		return fmt.Errorf("read the generation of nftables: %w", err)
 	case bytes.Equal(generation, f.generation):

@@ -61,7 +61,7 @@ func TestOVN(t *testing.T) {
 			if runtime.NumCPU() >= len(kernels)*qemu.MaxCPUCount {
 				t.Parallel()
 			}
-			modules := []string{"veth", "tun", "bridge", "vport-geneve", "sch_ingress", "cls_bpf", "crc32c"}
+			modules := []string{"veth", "tun", "bridge", "vport-geneve", "sch_ingress", "cls_bpf", "crc32c", "cls_basic", "act_police", "nf_flow_table_inet"}
 			requireSuccess(t, kernel.Run(t.Context(), t.TempDir(), modules, t.Output(), binary, "-test.run=^TestOVN$", "-test.v", "-in-machine",
 				fmt.Sprint("-reports-drops=", kernel.Major > 6 || kernel.Minor >= 6)))
 		})
@@ -210,6 +210,8 @@ func traceAcrossOVN(t *testing.T) {
 		})
 	}
 	requireSuccess(t, traces.Wait())
+	c.checkRateLimit()
+	c.checkFlowtableRefusal()
 }
 
 func (c *cloud) checkProbeRefusal() {
