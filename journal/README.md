@@ -13,6 +13,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [all-clear-scope](all-clear-scope.md) | Each remaining false all-clear gets an observation, fails closed, or narrows its claim | Three cases are limits of the method. The costs in conclusive verdicts are listed |
 | [advice](advice.md) | Agents report a default deny, a rule's own name and what they cannot do | No next step changes a shared rule, or offers an option that cannot help |
 | [hop-counters](hop-counters.md) | The `Visit` of an unmarked packet carries a wildcard's match from the arrival to the leave | Rare loss of short connections is located in every hop. Without such counters, sparse marks fail closed |
+| [link-inequality](link-inequality.md) | Prove a loss on a link by one inequality over fingerprints | Replaces six statistical tests and their four wrong answers |
 | [fingerprint-rings](fingerprint-rings.md) | Keep the fingerprints of unmarked packets for each pair of addresses, and answer queries with bounds | A stripped mark and a lost packet differ without statistics. A ring that missed a packet says so |
 | [linux-fingerprints](linux-fingerprints.md) | Keep the Linux agent's fingerprints in two shared rings in the kernel | No user-space work for a packet, and a busy flow does not overwrite a quiet one |
 | [arming-ahead](arming-ahead.md) | One standing rule for all tags is the default | Excess p99 of 0.15 s, against 3.4 s for a rule for each trace |

@@ -51,6 +51,10 @@ var sourceMutations = []mutation{
 		"case e.covers(CorruptionListed, interval):", "case true:"),
 	replace("intact mark", "a counter proves the loss of packets that were sent before it was live", "internal/evidence/requestedcounters.go",
 		"receiver.clock.Latest(value.GetArmedSince()) <= from", "from != 0"),
-	replace("intact mark", "marks count as lost although the counts show no loss", "internal/evidence/markcheck.go",
-		"link.hasCounts && !link.showsLoss()", "false"),
+	replace("intact mark", "a mark counts as lost although an equal packet arrived", "internal/evidence/linkfingerprints.go",
+		"case query.getMaxCount() > 0:", "case false:"),
+	replace("intact mark", "a ring proves the absence of packets from before it began", "internal/evidence/linkfingerprints.go",
+		"case query.isComplete(query.message.GetStart()):", "default:"),
+	replace("intact mark", "a link is named although it loses only marked packets", "internal/evidence/markcheck.go",
+		"s.doubtFinalLoss(link)", "_ = link"),
 }
