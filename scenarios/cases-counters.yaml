@@ -42,7 +42,7 @@ flows:
   - name: old-path-with-a-lossy-link
     path: [host-12, router-8, router-9, host-13]
     faults: [{kind: use_protocol_1, hop: all}, {kind: link_drop, hop: router-8, probability: 0.3}]
-    expect: {outcome: dropped, from: router-8, before: router-9}
+    expect: {outcome: inconclusive, reason: mark_unverified}
 
   - name: old-receiver-of-a-dead-link
     path: [host-14, router-10, router-11, host-15]

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/cli"
+	"github.com/curiocloud/hoptrace/internal/slowtest"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
 )
 
@@ -32,7 +33,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv(runMainVariable) != "" {
 		os.Exit(cli.Main())
 	}
-	m.Run()
+	os.Exit(slowtest.RunPackage(m))
 }
 
 // testCluster is a working directory with an authority, a token file and the nodes' directories.

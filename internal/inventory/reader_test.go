@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/inventory"
+	"github.com/curiocloud/hoptrace/internal/slowtest"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -76,6 +77,7 @@ func TestWrittenNamesStayTextInASpreadsheet(t *testing.T) {
 }
 
 func TestCheckerBoundsTheIDsThatItKeeps(t *testing.T) {
+	slowtest.Skip(t)
 	checker, prefix := inventory.NewChecker("entry"), strings.Repeat("x", 240)
 	for index := range 500_000 {
 		id := prefix + strconv.Itoa(index)

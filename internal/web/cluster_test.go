@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/curiocloud/hoptrace/internal/lab/labcli"
+	"github.com/curiocloud/hoptrace/internal/slowtest"
 )
 
 // programVariable makes the test binary act as hoptrace-lab, also in the nodes that it starts.
@@ -21,7 +22,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv(programVariable) != "" {
 		os.Exit(labcli.Main())
 	}
-	os.Exit(m.Run())
+	os.Exit(slowtest.RunPackage(m))
 }
 
 // lab is a running cluster with the flows of a scenario in testdata.

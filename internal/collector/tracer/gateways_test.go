@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/internal/slowtest"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -38,6 +39,7 @@ func newGatewayNetwork(t *testing.T, seed uint64, packetRates [4]float64, startT
 }
 
 func TestHealthyFlowAtSeveralGatewaysGivesNoLoss(t *testing.T) {
+	slowtest.Skip(t)
 	for name, test := range map[string]struct {
 		packetRates  [4]float64
 		traceReplies bool

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/curiocloud/hoptrace/internal/slowtest"
 )
 
 // forEachStartTime runs a trace for each time of the sample at which prepare's fault can start, and passes it to check.
@@ -24,6 +26,7 @@ func forEachStartTime(t *testing.T, prepare func(n *network, startTime time.Dura
 }
 
 func TestLinkThatOnlyDelaysPacketsIsNotNamed(t *testing.T) {
+	slowtest.Skip(t)
 	for name, prepare := range map[string]func(n *network, startTime time.Duration){
 		"sample ends": func(*network, time.Duration) {},
 		"early end":   func(n *network, _ time.Duration) { n.plan.MarksPerSecond = 100 },

@@ -15,6 +15,7 @@ import (
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
+	"github.com/curiocloud/hoptrace/internal/slowtest"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -54,6 +55,7 @@ func newTestEvent(index, tagCount int) vswitch.Event {
 }
 
 func TestPacketEventsAreReadableWithoutCloseAcrossGrowthAndReset(t *testing.T) {
+	slowtest.Skip(t)
 	directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
 	writer := openTestWriter(t, directory)
 	var expected, actual packetList

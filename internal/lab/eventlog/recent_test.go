@@ -8,6 +8,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
+	"github.com/curiocloud/hoptrace/internal/slowtest"
 	"github.com/curiocloud/hoptrace/mark"
 )
 
@@ -27,6 +28,7 @@ func (l *countingList) AddCount(point vswitch.FlowPoint, period, packetCount uin
 }
 
 func TestRecentEntriesSurviveEvictionAndReset(t *testing.T) {
+	slowtest.Skip(t)
 	directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 2))
 	writer := openTestWriter(t, directory)
 	expected, actual := countingList{counts: map[countKey]uint32{}}, countingList{counts: map[countKey]uint32{}}

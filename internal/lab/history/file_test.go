@@ -9,6 +9,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/checker"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/simulation"
+	"github.com/curiocloud/hoptrace/internal/slowtest"
 )
 
 func encodeHistory(t testing.TB, h *history.History) string {
@@ -21,6 +22,7 @@ func encodeHistory(t testing.TB, h *history.History) string {
 }
 
 func TestFileKeepsTheJudgement(t *testing.T) {
+	slowtest.Skip(t)
 	for seed := range uint64(20) {
 		outcome := simulation.Run(simulation.Series{}.Generate(seed))
 		encoded := encodeHistory(t, outcome.History)

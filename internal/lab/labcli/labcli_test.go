@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/lab/history"
+	"github.com/curiocloud/hoptrace/internal/slowtest"
 )
 
 // programVariable makes the test binary act as hoptrace-lab, also in the nodes that it starts.
@@ -30,7 +31,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv(programVariable) != "" {
 		os.Exit(Main())
 	}
-	os.Exit(m.Run())
+	os.Exit(slowtest.RunPackage(m))
 }
 
 const quickScenario = `

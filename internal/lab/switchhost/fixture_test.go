@@ -21,6 +21,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
 	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/slowtest"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -41,7 +42,7 @@ func TestMain(m *testing.M) {
 	case "parent":
 		err = newTestCommand("switch", os.Args[1:]).Run()
 	default:
-		m.Run()
+		os.Exit(slowtest.RunPackage(m))
 	}
 	if err != nil {
 		os.Exit(1)

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/curiocloud/hoptrace/internal/slowtest"
 	"github.com/curiocloud/hoptrace/internal/store/layout"
 	"github.com/curiocloud/hoptrace/internal/store/tracelog"
 	"github.com/curiocloud/hoptrace/internal/testrequire"
@@ -205,6 +206,7 @@ func (s *testStore) writeCheckpoint(checkpoint *tracelog.Checkpoint) {
 
 // Checkpoints are planned by any controller, and are written late or never. Controllers restart at any time.
 func TestNoCheckpointOrRestartChangesWhatIsRead(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	for seed := range uint64(30) {
 		s := &testStore{

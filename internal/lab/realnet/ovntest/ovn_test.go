@@ -21,6 +21,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/cli"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/qemu"
+	"github.com/curiocloud/hoptrace/internal/slowtest"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -37,7 +38,7 @@ func TestMain(m *testing.M) {
 		os.Args = os.Args[1:]
 		os.Exit(cli.Main())
 	}
-	os.Exit(m.Run())
+	os.Exit(slowtest.RunPackage(m))
 }
 
 func TestOVN(t *testing.T) {

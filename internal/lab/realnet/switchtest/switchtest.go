@@ -24,6 +24,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
 	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/slowtest"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -48,7 +49,7 @@ var (
 // the subcommand command.
 func RunMain(m *testing.M, command *cobra.Command) {
 	if len(os.Args) < 2 || os.Args[1] != "agent" {
-		os.Exit(m.Run())
+		os.Exit(slowtest.RunPackage(m))
 	}
 	root := &cobra.Command{SilenceUsage: true, SilenceErrors: true}
 	root.AddCommand(command)
