@@ -78,7 +78,8 @@ type Config struct {
 	// FingerprintRings is set, with HasFingerprints, for a datapath that keeps the rings by itself.
 	FingerprintRings FingerprintRings
 	// AcceptsProbeProtocol states that the hooks see a packet with mark.ProbeProtocolType or mark.ProbeNextProtocol like any
-	// other. Without it, probes never name the link to this switch: an older datapath discards them unseen.
+	// other, and that each probe which the switch sends has that value. Without it, collectors take no probes from this switch,
+	// and probes never name the link to it: an older datapath discards them unseen.
 	AcceptsProbeProtocol bool
 	// NewEpoch returns a nonzero value that this switch has never used, in earlier runs too. It defaults to 64
 	// random bits.

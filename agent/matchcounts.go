@@ -68,7 +68,7 @@ func (h *matchHistory) noteMark(markNumber uint32, windowOffset time.Duration) {
 
 func (a *Agent) describeMatches(s *sampler, status *pb.SamplerStatus) {
 	_, refusesProbes := a.config.Datapath.(ProbeRefuser)
-	if status.CanProbe = !refusesProbes; s.probe || !s.hasOpened {
+	if status.CanProbe = !refusesProbes && a.config.AcceptsProbeProtocol; s.probe || !s.hasOpened {
 		return
 	}
 	a.updateMatchHistory(s)

@@ -143,11 +143,11 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 	case pb.InconclusiveReason_no_traffic:
 		return w.suggestForNoTraffic(result)
 	case pb.InconclusiveReason_hop_not_armed:
-		if w.trace.GetRequest().GetProbe() && result.GetMarkedCount() == 0 {
-			return "Rerun without " + names.probe + " while the flow is active, or check that the agent of " + hop + " can send probes."
-		}
 		if cause.GetDetail() == proof.UnsupportedProbesDetail {
 			return "Upgrade the agent of " + hop + ", or rerun without " + names.probe + " while the flow is active."
+		}
+		if w.trace.GetRequest().GetProbe() && result.GetMarkedCount() == 0 {
+			return "Rerun without " + names.probe + " while the flow is active, or check that the agent of " + hop + " can send probes."
 		}
 		return "Check that the agent of " + hop + " accepts trace rules, then rerun the trace."
 	case pb.InconclusiveReason_hop_restarted:

@@ -17,6 +17,7 @@ func TestAnotherFlowsSendConfirmsNoDelivery(t *testing.T) {
 		t.Skipf("cannot add an egress filter: %v", err)
 	}
 	f := startSwitch(t)
+	f.AllowLoss() // The filter's drop takes the rest of its batch with it.
 	_, err := f.Namespace.Run(strings.NewReader(fmt.Sprintf(
 		"table netdev t { chain c { type filter hook egress device vm2 priority 0; udp dport %d drop; }; }\n", testRoute)), "nft", "--file", "-")
 	requireSuccess(t, err, f.AddFlows(testMatch+",actions=load:2->reg15,resubmit(,241),output:2"))

@@ -171,7 +171,7 @@ func newNetwork(tb testing.TB, armAhead bool) *network {
 func (n *network) addSwitch(armAhead bool) *chainSwitch {
 	index := len(n.switches)
 	s := &chainSwitch{network: n, id: fmt.Sprint("s", index), armingDelay: armingDelay, recordDelay: time.Duration(200+10*index) * time.Millisecond}
-	s.Agent = agent.New(agent.Config{Datapath: s, Clock: n, ArmPerTrace: !armAhead, HooksAllPackets: true, HasFingerprints: true, NewEpoch: n.newEpoch})
+	s.Agent = agent.New(agent.Config{Datapath: s, Clock: n, ArmPerTrace: !armAhead, HooksAllPackets: true, HasFingerprints: true, AcceptsProbeProtocol: true, NewEpoch: n.newEpoch})
 	n.switches = append(n.switches, s)
 	return s
 }

@@ -128,7 +128,7 @@ func (t *Tracer) describeHops() []*pb.HopEvidence {
 		hop := &pb.HopEvidence{
 			SwitchId: s.switchID, State: s.state, Error: s.status.GetError(), CurrentEpoch: s.status.GetEpoch(),
 			CounterError: s.status.GetCounterError(), Samplers: s.status.GetSamplers(),
-			IsHint: s.isHint && !s.isAddressed, MayDiscardProbes: t.plan.GetProbe() && s.mayDiscardProbes(),
+			IsHint: s.isHint && !s.isAddressed, MayDiscardProbes: t.lacksProbeProtocol(s.status),
 		}
 		if hop.IsHint && !s.isOnPath && s.status != nil {
 			hop.IdleUntil = new(s.status.GetRequestTime())
@@ -151,9 +151,4 @@ func (t *Tracer) describeHops() []*pb.HopEvidence {
 		}
 	}
 	return hops
-}
-
-// mayDiscardProbes reports whether the agent of s lacks the tunnel header of probes. A refusal states no capabilities.
-func (s *session) mayDiscardProbes() bool {
-	return s.status != nil && s.status.GetState() != pb.ArmState_refused && !s.status.GetAcceptsProbeProtocol()
 }

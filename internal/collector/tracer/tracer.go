@@ -223,6 +223,7 @@ func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.Hop
 	case status.GetDriverId() != t.config.DriverID:
 		return nil
 	}
+	status = t.refuseProbesInStatus(status)
 	if err := t.log.AddStatus(switchID, status, now, t.computeTraceAge(time.Duration(status.GetRequestTime()))); err != nil {
 		return err
 	}
@@ -243,6 +244,7 @@ func (t *Tracer) HandleBatch(now time.Duration, switchID string, batch *pb.Recor
 	if s == nil {
 		return nil
 	}
+	batch = t.refuseProbesInBatch(s, batch)
 	t.review.isStale, t.review.hasNewRecords = true, t.review.hasNewRecords || len(batch.GetPacketIds()) > 0
 	t.review.noteReport(t.now, switchID)
 	if delay := s.acceptBatch(t.now, batch); delay >= timing.answerTimeout && t.review.backlogEnd == 0 {

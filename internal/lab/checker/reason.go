@@ -90,7 +90,7 @@ func (c *traceCheck) blamesOutageOnSwitch(reason pb.InconclusiveReason, hop *hop
 	}
 	switch reason {
 	case pb.InconclusiveReason_hop_not_armed:
-		return !c.hasTracerFault(hop.SwitchID, c.readableTime, faults.SlowArming, faults.RefuseArming, faults.LimitBuffers) &&
+		return !c.lacksProbeProtocol(hop) && !c.hasTracerFault(hop.SwitchID, c.readableTime, faults.SlowArming, faults.RefuseArming, faults.LimitBuffers) &&
 			!hop.hadPendingRule(dueTime) && !hop.wasStoppedUnarmed() && (!c.run.ArmAhead || hop.isArmed(c.submitTime, dueTime)) && !c.missedPacket(hop)
 	case pb.InconclusiveReason_records_incomplete:
 		return c.findDueWatermarkTime(hop) < dueTime && !c.hadDelayedReport(hop, dueTime) && !c.hasTracerFault(hop.SwitchID, c.readableTime, faults.DelayRecords, faults.HoldRecords, faults.ReorderRecords, faults.LoseRecords) &&
@@ -132,13 +132,18 @@ func (c *traceCheck) heldPacket(hop *hopTruth, closeTime ledger.Time) bool {
 	return false
 }
 
+// lacksProbeProtocol reports whether the trace has probes, and hop an agent that does not state their protocol type.
+func (c *traceCheck) lacksProbeProtocol(hop *hopTruth) bool {
+	return c.limits.Probe && c.hasTracerFault(hop.SwitchID, c.readableTime, faults.UseProtocol1)
+}
+
 func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, reply bool) bool {
 	switch uncertainty.GetReason() {
 	case pb.InconclusiveReason_no_traffic:
 		return c.hadNoTraffic(reply)
 	case pb.InconclusiveReason_hop_not_armed:
 		if strings.Contains(uncertainty.GetDetail(), "tunnel header of probes") {
-			return c.limits.Probe && c.hasTracerFault(hop.SwitchID, c.readableTime, faults.UseProtocol1)
+			return c.lacksProbeProtocol(hop)
 		}
 		return c.wasNotArmed(hop) || c.wasNotConfirmed(hop) || c.hasOriginWithoutSampler(hop, reply) ||
 			c.wasUnarmedForVanishedPacket(hop, uncertainty.GetAddressedSwitchId(), reply)

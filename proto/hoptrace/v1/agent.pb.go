@@ -900,7 +900,7 @@ type HopStatus struct {
 	CountsHops bool `protobuf:"varint,100,opt,name=counts_hops,json=countsHops,proto3" json:"counts_hops,omitempty"`
 	// The agent supports RecordBatch.fingerprints, Subscribe.fingerprint_scopes and Subscribe.fingerprint_queries.
 	HasFingerprints bool `protobuf:"varint,25,opt,name=has_fingerprints,json=hasFingerprints,proto3" json:"has_fingerprints,omitempty"`
-	// The switch logs, or declares a gap for, a probe that arrives with the protocol type of probes.
+	// The switch logs, or declares a gap for, a probe that arrives with the protocol type of probes, and sends none with another.
 	AcceptsProbeProtocol bool `protobuf:"varint,27,opt,name=accepts_probe_protocol,json=acceptsProbeProtocol,proto3" json:"accepts_probe_protocol,omitempty"`
 	// The trace's fingerprint rings whose rules the datapath is still installing. It is no evidence.
 	PendingRingCount uint32 `protobuf:"varint,26,opt,name=pending_ring_count,json=pendingRingCount,proto3" json:"pending_ring_count,omitempty"`
