@@ -192,7 +192,20 @@ func (n *Network) startOpenVSwitch(ctx context.Context, h *hop) (err error) {
 	}); err != nil {
 		return err
 	}
+	if err := n.addPermanentNeighbor(h); err != nil {
+		return err
+	}
 	return n.setUpAgent(ctx, h, h.openVSwitch.BuildAgentArguments)
+}
+
+// addPermanentNeighbor gives the router the Ethernet address of h. ARP passes through the user-space datapath, so the router
+// would otherwise discard the packets for an Open vSwitch that is paused or starved.
+func (n *Network) addPermanentNeighbor(h *hop) error {
+	hardwareAddress, err := h.openVSwitch.ReadHardwareAddress()
+	if err != nil {
+		return err
+	}
+	return n.router.RunIP(fmt.Sprintf("neighbor replace %s lladdr %s dev %s nud permanent", h.address, hardwareAddress, h.routerInterface))
 }
 
 // setUpAgent starts the agent beside h, and the proxy in front of it.

@@ -89,6 +89,8 @@ type Network struct {
 type endpoint struct {
 	*netns.Namespace
 	address, gateway netip.Addr
+	// routerInterface is the router's end of the link.
+	routerInterface string
 }
 
 // hop is a switch. It has one of standIn, openVSwitch and linux.
@@ -174,7 +176,7 @@ func (n *Network) createEndpoint() (endpoint, error) {
 	if err := n.router.Connect(linkName, namespace, interfaceName, underlayMTU); err != nil {
 		return endpoint{}, err
 	}
-	return endpoint{namespace, gateway.Next(), gateway},
+	return endpoint{namespace, gateway.Next(), gateway, linkName},
 		n.router.RunIP(fmt.Sprintf("link set %s address %s", linkName, routerHardwareAddress), fmt.Sprintf("address add %s/30 dev %s", gateway, linkName))
 }
 

@@ -138,6 +138,18 @@ func (h *Host) addDefaultRoute() error {
 	}
 }
 
+// ReadHardwareAddress returns the Ethernet address that belongs to Address. It does not change at a restart.
+func (h *Host) ReadHardwareAddress() (address net.HardwareAddr, err error) {
+	err = h.Namespace.Do(func() error {
+		bridge, err := net.InterfaceByName(underlayBridge)
+		if err == nil {
+			address = bridge.HardwareAddr
+		}
+		return err
+	})
+	return address, err
+}
+
 // KillSwitch ends ovs-vswitchd with SIGKILL.
 func (h *Host) KillSwitch() { h.daemon.Kill() }
 
