@@ -105,7 +105,12 @@ func checkRestart(s *session) {
 }
 
 func checkLeaseAndRelease(s *session) {
-	s.subscribe(&pb.Subscribe{Lease: int64(retryInterval)})
+	// On a busy machine so short a lease can end before its status is sent.
+	for deadline := time.Now().Add(waitTimeout); !s.receiveUntil(quietPeriod, s.sendSubscribe(&pb.Subscribe{Lease: int64(retryInterval)})); {
+		if time.Now().After(deadline) {
+			s.Fatalf("no reply to a Subscribe with a lease of %s within %s", retryInterval, waitTimeout)
+		}
+	}
 	first := s.status
 	time.Sleep(quietPeriod)
 	if s.arm(&pb.Subscribe{}); s.status.GetEpoch() == first.GetEpoch() || s.status.GetArmedSince() < first.GetReceiveTime() {

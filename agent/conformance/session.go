@@ -114,13 +114,18 @@ func (s *session) applyMessage(message *pb.AgentMessage) {
 
 // subscribe completes and sends request, and returns when the agent has answered it.
 func (s *session) subscribe(request *pb.Subscribe) {
+	s.waitUntil("reply to Subscribe", s.sendSubscribe(request))
+}
+
+// sendSubscribe completes and sends request. isAnswered reports whether the reply has arrived.
+func (s *session) sendSubscribe(request *pb.Subscribe) (isAnswered func() bool) {
 	s.requestTime++
 	request.Tag, request.DriverId, request.RequestTime, request.FlushInterval = uint64(s.tag), 1, s.requestTime, int64(retryInterval)
 	if request.GetLease() == 0 {
 		request.Lease = int64(time.Hour)
 	}
 	s.requireSuccess("subscribe", s.connection.Send(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{request}}))
-	s.waitUntil("reply to Subscribe", func() bool { return s.status.GetRequestTime() == s.requestTime })
+	return func() bool { return s.status.GetRequestTime() == s.requestTime }
 }
 
 func (s *session) arm(request *pb.Subscribe) {

@@ -12,5 +12,8 @@
 
 **Cost.** A drop at a router that only a flood reaches is inconclusive. A bridge with a tunnel among its members costs one reading of the forwarding database for each marked packet that takes the tunnel.
 
-**Still open.** Flows of Open vSwitch without OVN do not show a flood, and agents of 0.2.0 report none. Refusing every drop at a switch that the inventory does not list as a router was rejected: that list is optional, so a plain drop between two VMs of one host would lose its site.
-`TestUnrecordedCopyDoesNotBlameTheOtherSwitch` shows it.
+**Switches that cannot tell.** Flows of Open vSwitch without OVN do not show a flood, and agents of 0.2.0 report none. Refusing every drop at a switch that the inventory does not list as a router was rejected: that list is optional.
+A leave now has `is_routed` if its switch knows that it was no flood, and only one with neither field is refused: unless its peer is the destination's switch, or is a router, gateway or first hop and the
+sender is not the destination's switch, or a later hop routed the packet, or that next hop delivered other packets for the address. The statement is in each record, not in the status, because an ended epoch may be that of an older agent. The tests are `TestUnrecordedCopyDoesNotBlameTheOtherSwitch` and `TestLeaveToATunnelIsNotStatedToBeRouted`.
+
+Behind such a switch, a drop at an unlisted backend's host is named only if it is logged at the backend's port, and the link to that host is not. Neither is a router between two of its own NICs. In 2,000 simulated schedules of `--situation protocol_1`, whose inventories list about 60% of the switches, the conclusive share fell from 84.5 to 80.9%. With current agents it stayed at 86.7%.

@@ -11,6 +11,9 @@
 A switch of 0.2.0 accepts only the old header, so 0.3.0 still sent that by default. No receiver can make it safe: without its mark such a probe equals a tenant's packet. Every probe now has the new header, which the
 conformance suite requires. Withholding probes from peers that are not configured as accepting it was rejected: every table of 0.3.0 would have lost its probes.
 
+A model-run review found that a first hop of 0.3.0 still sent the old header. Collectors now treat the samplers of probes as unsupported unless the agent states the new one, so it gets no grant
+(`TestNoProbeIsTakenFromASwitchThatMaySendEthernetsProtocolType`). In 600 schedules of `--situation protocol_1`, 73.7% are then conclusive; 2,000 had 80.9% before. A switch of 0.3.0 in the middle of a path can still forward a probe with the old header.
+
 **Test.** `TestProbeWithACorruptMarkNeverReachesAGuest`, `TestProbeNeverReachesAGuestBeforeTheFirstAgent` and `TestProbeNeverReachesAGuestAfterARestart`, which now send the new header, and on a real Geneve driver `reproducers/marking/probe-reaches-guest-before-first-agent`. That one sets nothing in the sender.
 
 **Cost.** A change of the wire format, which each switch that embeds the agent must adopt. Wireshark shows a probe's mark, but not its inner frame.
