@@ -97,3 +97,9 @@ A reply sampler that Open vSwitch refused looked like a full rule table, for whi
 
 open-vswitch.yaml passed 5 of 5 runs with per-trace arming on two cores, four of them beside a release build or six containers on the same cores.
 The earlier `clock_uncertain` did not recur.
+
+## Why each mark misses the flow cache
+
+A datapath flow that outputs to a tunnel holds the complete tunnel metadata as a constant, and has no action that copies an option from the packet. Two packets can therefore share a flow only if they leave with the same mark,
+which is the bug of [deleted flows](bugs/ovs-deleted-flows-share-marks.md). Each mark is distinct, so each needs a translation, and the user-space datapath does that in its forwarding thread. The delay of the packets behind it,
+80 to 300 µs, has no fix while the mark has an ID and the switch is unmodified. The rate limit of marks bounds it. This is argued from that bug's behavior, not measured separately.
