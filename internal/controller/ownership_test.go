@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/controller"
@@ -83,7 +84,7 @@ func TestOwnerOfARuleIsDecidedAtTheCommit(t *testing.T) {
 			trace, err := limited.createTrace(t.Context(), request, "key")
 			requireNoError(t, err)
 			putNIC := func(nic *pb.NIC) {
-				requireNoError(t, server.store.UpdateInventory(t.Context(), &pb.InventoryEntries{Nics: []*pb.NIC{nic}}, nil))
+				requireNoError(t, server.store.UpdateInventory(t.Context(), &pb.InventoryEntries{Nics: []*pb.NIC{proto.CloneOf(nic)}}, nil))
 			}
 			removeVM := func(vm string) {
 				requireNoError(t, server.store.UpdateInventory(t.Context(), nil, &pb.InventoryEntries{Nics: []*pb.NIC{{Vm: vm, Name: "eth0"}}}))

@@ -120,7 +120,9 @@ func describeVerdict(trace *pb.Trace) scenario.Expectation {
 func describeCounts(result *pb.DirectionResult, described *scenario.Expectation) {
 	described.Coverage = result.GetFlowCounts().GetCoverage().String()
 	described.MinLostShare = float64(result.GetLostCount()) / float64(max(1, result.GetMarkedCount()))
-	described.MinMissingShare = float64(result.GetFlowCounts().GetMissingCount()+result.GetFlowCounts().GetLostOrLateCount()) / float64(max(1, result.GetFlowCounts().GetEnteredCount()))
+	if counts := result.GetFlowCounts(); counts.GetMissingCount() > 0 {
+		described.MinMissingShare = float64(counts.GetMissingCount()+counts.GetLostOrLateCount()) / float64(max(1, counts.GetEnteredCount()))
+	}
 	nodes := result.GetNodes()
 	for _, node := range nodes {
 		if missingCount := node.GetFlowCounts().GetMissingCount(); missingCount > described.MinMissingCount {
