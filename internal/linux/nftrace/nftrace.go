@@ -130,8 +130,15 @@ func (m *Monitor) InstallTables(ctx context.Context) error {
 	if m.areTablesChecked.Swap(true) {
 		return nil
 	}
-	rule := fmt.Sprintf("meta mark & 0x%08x != 0x00000000 meta nftrace set 1", m.socketMarkMask)
-	if listed, err := runNFT(ctx, formatForEachFamily("list table FAMILY hoptrace\n")); err == nil && strings.Count(listed, rule) == 4 {
+	// nft may list the condition in another form, so the comment identifies the rule.
+	comment := fmt.Sprintf(`comment "mask %#x"`, m.socketMarkMask)
+	rule := fmt.Sprintf("meta mark & %#x != 0 meta nftrace set 1 %s", m.socketMarkMask, comment)
+	// nft 1.0.6 fails to list two tables in one run.
+	hasBothRules := func(family string) bool {
+		listed, err := runNFT(ctx, "list", "table", family, ownTableName)
+		return err == nil && strings.Count(listed, comment) == 2
+	}
+	if hasBothRules("inet") && hasBothRules("bridge") {
 		return nil
 	}
 	formatChain := func(name, hook string) string {
