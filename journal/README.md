@@ -10,6 +10,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [mark](mark.md) | A tunnel option with a CRC-32C, whose fields show their byte order | One identity across NAT and byte swaps; other damage withholds blame |
 | [fair-sample](fair-sample.md) | Sample every position of a burst, not the first packet after an interval | Before it, flows that lost 70% had samples that lost 0.1%. Bursty flows take longer to reach the cap. A uniform sample of Poisson traffic would take 38 to 51 s, so the flow counts give the loss rate |
 | [flow-counters](flow-counters.md) | Each hop counts all packets of a traced flow, if its datapath opts in | Shows loss that the sample misses. Both forwarding-rate targets were missed on a busy machine |
+| [fail-closed-costs](fail-closed-costs.md) | Measure each fail-closed form alone | Under 0.8 points of conclusive verdicts each in mixed schedules. Agents without fingerprints cost 4.1, and unreported floods 2.9 where every schedule has an agent of protocol 1 |
 | [all-clear-scope](all-clear-scope.md) | Each remaining false all-clear gets an observation, fails closed, or narrows its claim | Three cases are limits of the method. The costs in conclusive verdicts are listed |
 | [advice](advice.md) | Agents report a default deny, a rule's own name and what they cannot do | No next step changes a shared rule, or offers an option that cannot help |
 | [hop-counters](hop-counters.md) | The `Visit` of an unmarked packet carries a wildcard's match from the arrival to the leave | Rare loss of short connections is located in every hop. Without such counters, sparse marks fail closed |
