@@ -58,7 +58,8 @@ type numberedMark struct {
 // collectMarks sends packets from the port until expectedCount are marked and for quietPeriod more, and returns the marks.
 func (s *session) collectMarks(expectedCount int) (marks []numberedMark, sentCount int) {
 	startTime := time.Now()
-	for endTime := startTime.Add(quietPeriod); time.Now().Before(endTime); sentCount++ {
+	isMarkAwaited := func() bool { return len(marks) < expectedCount && time.Since(startTime) < waitTimeout }
+	for endTime := startTime.Add(quietPeriod); isMarkAwaited() || time.Now().Before(endTime); sentCount++ {
 		s.requireSuccess("send from the port", s.target.SendFromPort(ToTunnel.BuildFrame(sentCount)))
 		if encoded := s.requireOutput(ToTunnel, sentCount); encoded != nil {
 			parsed, err := mark.Parse(encoded)
@@ -66,7 +67,7 @@ func (s *session) collectMarks(expectedCount int) (marks []numberedMark, sentCou
 			marks = append(marks, numberedMark{parsed, sentCount})
 			s.requireRate(len(marks), startTime)
 		}
-		if len(marks) < expectedCount && time.Since(startTime) < waitTimeout {
+		if isMarkAwaited() {
 			endTime = time.Now().Add(quietPeriod)
 		}
 		time.Sleep(time.Millisecond)
