@@ -30,7 +30,26 @@ Two gates failed once each in the runs whose first traces met the kill, and were
 300 unattached records of the killed switch, and 2 guest packets lost more than 2 s from a fault. The stalled `smoke.yaml` run that found
 no leader also ended `unreachable-hop` as `sample_incomplete`; its median wait was 19.5 s, and that trace's deadline is 20 s. starved-hosts.md continues from here.
 
+## Failures that were seen once
+
+None of these had kept a log. Each was provoked by stalling one process with SIGSTOP, on 4 cores of a busy 32-core VM. A row shows a cause that gives
+the symptom, not that it was the cause of the one failure.
+
+| failure | cause | before | fix | after |
+|---|---|---|---|---|
+| A guest loses a packet in `open-vswitch.yaml` | ARP passes through the user-space datapath. If the switch stalls, the underlay's router fails to resolve it and discards its packets. | Stalls of 8 s lost 650 to 1,935 packets before the switch in 3 of 4 runs. Stalls of 4.5 s lost none in 4. | A permanent neighbor entry. | 0 lost in 4 runs with stalls of 8 s. |
+| An emulated kernel panics under load | `IO-APIC + timer doesn't work`: at boot Linux counts timer interrupts, and QEMU merges those that are due while it does not run. | 4 of 4 boots, with 2 ms to run in each 100 ms. With 8 ms in each 68 ms, 0 of 3. | `no_timer_check` | 0 of 4 |
+| `healthy-migration-inconclusive` loses one packet, and repeated its setup | The stand-in removed the port at once, and stopped the guest only in its worker's next round. No stall is needed. | `TestDepartingGuestSendsNothingToItsRemovedPort` failed 10 of 10 times. | The removal waits for the workers. The repetition is gone. | 0 of 10 |
+| `TestLinuxConforms/Marking`: too few marks | A stall longer than the quiet period ended the wait for the marks. | 1 of 3, with stalls of 2.5 s | The wait ends only with the marks or its timeout. | 0 of 15 |
+| `TestLinuxConforms/Stall` times out | It waits for 2 s without a stall, and the agent rightly reports each one. | In both arming modes, with a stall every 4 s. No check failed in 4 runs without injected stalls, one of them with 32 checks at once on one core. | None: the test needs its cores. | |
+| `cases-links.yaml` on starved cores | Stalls of 1.5 s make `standby-takes-over` `hop_stalled`, which is true. The reported `mark_unverified` for `mark_lost` did not come back, with 0.3.0 or with fingerprints. | 2 of 2 with stalls of 1.5 s, 0 of 2 with 0.5 s. No verdict was wrong. | None: the test needs its cores. | |
+
+QEMU 7.2's stale breakpoint (linux-agent.md) can be provoked too. Toggling `kernel.sched_schedstats` 1,500 times beside two busy loops panicked 2 of 4 machines, and 0 of 4 with
+`-accel tcg,thread=single`. That would give each machine one core, so the tests still boot it again after this one panic.
+
 ## Not done
+
+`k28-never-loads` and `offloaded-loss-has-no-location` are marked `by chance`, so only an error of their harness fails them. The second shows reliably only on a kernel that CI lacks.
 
 A slow disk alone failed nothing, so CI keeps its temporary directory on disk instead of in `/dev/shm`, whose size differs between machines.
 Tests that install the seccomp filter themselves cannot run inside another such filter, and did not run on the slow disk.

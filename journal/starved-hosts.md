@@ -94,7 +94,7 @@ captures were incomplete, and one store never became ready. With 4 or 5 labs, th
 | Records that "were never generated", and missing ones of another trace (2 runs) | **In the product.** Open vSwitch sent packets with an earlier packet's mark, also one of another trace; see below. | 89bd55f. Not seen in the 9 runs. |
 | Guest packets lost in `hv-a`, up to 2 minutes after the kill (3 runs) | Replies on connections whose client had sent nothing that restored the NAT session. They were recognized only after the client's stop. This fits the 2 packets of flaky-tests.md. | A reply is excused if it is untranslated, the NAT has restarted, and the client has stopped or sent nothing since. The 9 runs had a first version without the last condition, which would have passed a NAT that never restores a session. |
 | Guest packets lost in `ovs-nat`: 679 before the first trace, and 50 that were sent 2 s before the kill | Inferred from the times: a full socket in a stall, and packets that still waited in it at the kill. | None. The summary now says where and when. |
-| 5 guest packets lost after `router`, 25 s before the first trace | Not found. | None. |
+| 5 guest packets lost after `router`, 25 s before the first trace | Probably ARP for the stalled Open vSwitch behind it: see flaky-tests.md. | A permanent neighbor entry. |
 | Leaked rules and 76 unattached records (2 runs) | A verdict came up to 55 s after the deadline, and the attachment period is 5 s. The leases had expired, so each request opened a new epoch. The rules were gone, but the lab's proxy sees only releases. | None in the lab. |
 | Unmet expectations, mostly `hop_restarted` (8 of the 9 runs) | The first traces had not ended by the kill. The verdicts were true. | None. |
 
