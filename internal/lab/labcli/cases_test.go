@@ -22,7 +22,9 @@ func TestEveryCaseHasItsRightAnswer(t *testing.T) {
 	runs.SetLimit(runsPerCore * runtime.GOMAXPROCS(0))
 	for _, name := range names {
 		runs.Go(func() error {
-			t.Run(name, func(t *testing.T) { runCommand(t, newLabCommand(t.TempDir(), "run", name, "--seed", scenarioSeed), exitSuccess) })
+			t.Run(name, func(t *testing.T) {
+				runCommand(t, newLabCommand(t.TempDir(), "run", name, "--seed", scenarioSeed), exitSuccess)
+			})
 			return nil
 		})
 	}
