@@ -62,7 +62,7 @@ func FormatNextStepWith(trace *pb.Trace, names OptionNames) string {
 
 // suggestForInterruptions covers the times of which a sample without loss says nothing.
 func suggestForInterruptions(verdict *pb.Verdict) []string {
-	var restartedIDs, stalledIDs, steps []string
+	var restartedIDs, stalledIDs, silentIDs, steps []string
 	for _, result := range verdict.GetDirections() {
 		for _, node := range result.GetNodes() {
 			if node.GetRestarted() {
@@ -70,9 +70,12 @@ func suggestForInterruptions(verdict *pb.Verdict) []string {
 			}
 		}
 		for _, interruption := range result.GetInterruptions() {
-			if interruption.GetReason() == pb.InconclusiveReason_hop_stalled {
+			switch interruption.GetReason() {
+			case pb.InconclusiveReason_hop_stalled:
 				stalledIDs = append(stalledIDs, interruption.GetSwitchId())
-			} else {
+			case pb.InconclusiveReason_hop_unreachable:
+				silentIDs = append(silentIDs, interruption.GetSwitchId())
+			default:
 				restartedIDs = append(restartedIDs, interruption.GetSwitchId())
 			}
 		}
@@ -82,6 +85,9 @@ func suggestForInterruptions(verdict *pb.Verdict) []string {
 	}
 	if len(stalledIDs) > 0 {
 		steps = append(steps, "Check why "+listNames(stalledIDs, "switch")+" stalled: packets may have been delayed or lost meanwhile.")
+	}
+	if len(silentIDs) > 0 {
+		steps = append(steps, "Check why "+listNames(silentIDs, "switch")+" stopped answering: packets that enter there may be lost.")
 	}
 	return steps
 }

@@ -256,10 +256,14 @@ func (w wording) describeInterruption(interruption *pb.Interruption) string {
 }
 
 func getInterruptionVerb(interruption *pb.Interruption) string {
-	if interruption.GetReason() == pb.InconclusiveReason_hop_stalled {
+	switch interruption.GetReason() {
+	case pb.InconclusiveReason_hop_stalled:
 		return "stalled"
+	case pb.InconclusiveReason_hop_unreachable:
+		return "stopped answering"
+	default:
+		return "restarted"
 	}
-	return "restarted"
 }
 
 func describeCompetition(result *pb.DirectionResult) string {

@@ -27,6 +27,7 @@ func describeSample(analysis *proof.Analysis, result *pb.DirectionResult, sample
 	isPartialLoss := result.GetLostCount() > 0 && result.GetDeliveredCount() > 0 && !analysis.Evidence.GetProbe()
 	result.IsLossRateUnknown = analysis.UsesFormat5Rules() && isPartialLoss && result.GetFlowCounts().GetCoverage() != pb.CountCoverage_counts_complete
 	addInterruptions(analysis, result, sample, analysis.FindLongestInterval(sample))
+	addSilentProbeOrigins(analysis, result, sample)
 	if restart := sample.Restart; restart != nil {
 		result.SampleRestart = &pb.Interruption{Reason: restart.Reason, SwitchId: restart.SwitchID, Period: newPeriod(analysis, restart.Interval)}
 	}
@@ -139,6 +140,18 @@ func addInterruptions(analysis *proof.Analysis, result *pb.DirectionResult, samp
 				continue
 			}
 			addInterruption(result, &pb.Interruption{Reason: reason, SwitchId: cause.SwitchID, Period: newPeriod(analysis, interval)})
+		}
+	}
+}
+
+// addSilentProbeOrigins lists the gateways that stopped answering while others sent the probes. Their paths went untested.
+func addSilentProbeOrigins(analysis *proof.Analysis, result *pb.DirectionResult, sample *proof.Sample) {
+	if !analysis.UsesFormat5Rules() || !analysis.Evidence.GetProbe() || result.GetDeliveredCount() == 0 {
+		return
+	}
+	for _, origin := range sample.Origins {
+		if origin.Hop.GetState() == pb.ArmState_unreachable && origin.Final.GetState() == pb.SamplerState_sampler_open {
+			addInterruption(result, &pb.Interruption{Reason: pb.InconclusiveReason_hop_unreachable, SwitchId: origin.GetSwitchId()})
 		}
 	}
 }

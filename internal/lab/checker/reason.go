@@ -15,6 +15,10 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+var interruptionReasons = []pb.InconclusiveReason{
+	pb.InconclusiveReason_hop_restarted, pb.InconclusiveReason_hop_stalled, pb.InconclusiveReason_hop_unreachable,
+}
+
 const (
 	// commitAllowance is how long before a verdict is readable its evidence may have been closed.
 	commitAllowance = 2 * time.Second
@@ -56,7 +60,7 @@ func (c *traceCheck) checkUncertainties(direction *pb.DirectionResult) error {
 	}
 	for _, interruption := range direction.GetInterruptions() {
 		reason, switchID := interruption.GetReason(), interruption.GetSwitchId()
-		if reason != pb.InconclusiveReason_hop_restarted && reason != pb.InconclusiveReason_hop_stalled ||
+		if !slices.Contains(interruptionReasons, reason) ||
 			!c.isReasonTrue(&pb.Uncertainty{Reason: reason}, c.getHop(switchID), isReply(direction)) {
 			return fmt.Errorf("the interruption %s at %q is untrue", reason, switchID)
 		}
