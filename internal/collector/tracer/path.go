@@ -94,7 +94,8 @@ func (t *Tracer) openHints() {
 func (t *Tracer) updateSession(s *session) {
 	s.needs = noNeeds
 	if t.config.GetAllowance != nil && (s.unansweredSince != unset || s.fetches.unansweredCount > 0) {
-		s.allowance = t.config.GetAllowance(s.switchID)
+		// Requests must still be repeated within the attachment period.
+		s.allowance = min(t.config.GetAllowance(s.switchID), max(0, t.computeAttachmentEnd()-t.now)/4)
 	}
 	if s.unansweredSince != unset && s.failure == "" && t.config.GetBacklogTime != nil {
 		// A backlog on the connection or in the collector does not make the switch unreachable.

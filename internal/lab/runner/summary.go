@@ -23,6 +23,8 @@ const (
 	maxLabDelay = 500 * time.Millisecond
 	// maxSocketLossShare is the share of its datagrams that it may lose in full sockets without doing so.
 	maxSocketLossShare = 0.001
+	// maxSkippedShare is the share of their packets that the guests may skip without a warning.
+	maxSkippedShare = 0.001
 )
 
 // WriteSummary writes the report, the slowest traces and the problems of r for a terminal.
@@ -71,6 +73,9 @@ func (r *Result) WriteSummary(writer io.Writer) error {
 	hasPausedProcess := slices.ContainsFunc(r.History.NodeFaults, func(fault *history.NodeFault) bool { return fault.Effect == history.SwitchPause })
 	if (stats.MaxSendLag > maxLabDelay || float64(stats.ReceiveDropCount) > maxSocketLossShare*float64(stats.SentDatagramCount)) && !hasPausedProcess {
 		text.WriteString("warning: the switch processes fell behind, so the waits above include the lab's own delays\n")
+	}
+	if scheduledCount := stats.SkippedPacketCount + stats.Guests.SentCount; float64(stats.SkippedPacketCount) > maxSkippedShare*float64(scheduledCount) {
+		fmt.Fprintf(&text, "warning: the guests skipped %d of %d packets, so the run had less traffic than its scenario\n", stats.SkippedPacketCount, scheduledCount)
 	}
 	for _, problem := range r.Problems[:min(len(r.Problems), maxProblemCount)] {
 		fmt.Fprintf(&text, "problem: %s\n", explain.Sanitize(problem))

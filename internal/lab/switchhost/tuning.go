@@ -3,7 +3,6 @@ package switchhost
 import (
 	"os"
 	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,8 +21,8 @@ const (
 	tunedPollInterval = 4 * time.Millisecond
 	// tunedGCPercent halves the collections, which took 5% of the CPU time of a saturated machine.
 	tunedGCPercent = 200
-	// A process with a switch of minPrioritizedQueueCount receive queues runs at gatewayNiceness.
-	minPrioritizedQueueCount, gatewayNiceness = 4, -10
+	// A process lowers its niceness by nicenessPerQueue for each further receive queue of its busiest switch.
+	nicenessPerQueue = 3
 	// A worker that has been backlogged for maxBacklogDuration takes all processors.
 	maxBacklogDuration = 100 * time.Millisecond
 )
@@ -39,9 +38,13 @@ func requestHugePages(size int) {
 // prioritizeBusySwitch raises the priority of the process group if the process has a switch that a large share of all flows cross.
 // The threads of that switch share locks, so on a busy machine each preemption of one stops all, and its sockets overflow.
 func prioritizeBusySwitch(setup *Setup) {
-	if slices.ContainsFunc(setup.Switches, func(id string) bool { return setup.QueueCounts[id] >= minPrioritizedQueueCount }) {
+	queueCount := 1
+	for _, id := range setup.Switches {
+		queueCount = max(queueCount, setup.QueueCounts[id])
+	}
+	if queueCount > 1 {
 		// The call fails only without CAP_SYS_NICE. The priority of a process belongs to one thread, and that of a group to all.
-		_ = unix.Setpriority(unix.PRIO_PGRP, os.Getpid(), gatewayNiceness)
+		_ = unix.Setpriority(unix.PRIO_PGRP, os.Getpid(), -nicenessPerQueue*(queueCount-1))
 	}
 }
 
