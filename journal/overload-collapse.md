@@ -29,7 +29,7 @@ Of the first run's `hop_unreachable` causes, 98.6% stated a silence of 5 s or mo
 true. The checker accepts that reason only after an injected fault, and it was right in substance: the collector's own timeouts kept a live switch from answering.
 
 With a fifth of the CPU time that they need, switches still lag by two minutes, because a stand-in's worker also accepts its connections. Two later runs of that
-setup had 183 and 1,177 rejections, the second beside a full CI run, and 72 and 1,703 unattached records. The examples read stated silences of about a minute. No collector
+setup had 183 and 1,177 rejections, the second beside a full CI run, and 72 and 1,703 unattached records. The examples that were read stated silences of about a minute. No collector
 can tell that from a frozen switch, and the ledger does not record whether a starved agent answered, so **this setup still fails the gates**. The checker was not changed. With two cores
 and the scenario's deadline of 300 s, every gate was zero and 85% were conclusive.
 
@@ -46,7 +46,7 @@ collectors reviews in every second, and each flow sends until its verdict, also 
 | Slow connections kept; guests skip overdue packets; 5 queues for the gateway | 83 in the one interval measured | | Stopped at 18,000 running traces |
 | Timeouts follow round trips; verdicts get twice the time of other work; collectors queue new traces | 170 | 820,000 to 1,000,000 | Stopped after 205 s, with at most 11,400 running |
 | The lab pauses the flows of waiting traces, and prioritizes the gateway | 275 | 530,000 to 720,000 | Ends. 99.49% conclusive, 384 unattached records |
-| Fingerprints in place of the link tests (seed 9302, 1.2% of the CPU time stolen) | 270 | the same | Ends. 99.41% conclusive, 618 unattached records |
+| Fingerprints in place of the link tests (seed 9302) | 270 | the same | Ends. 99.41% conclusive, 618 unattached records |
 
 The queue is the product's own gain: 105 to 170 verdicts a second with the flows of waiting traces still sending. **The last two rows have another workload:** the guests skipped 69 million packets,
 beside 199 million datagrams that crossed links. A real tenant's packets take no CPU time from the tracer, and no tracer can survive traffic that grows with its own backlog. But these
