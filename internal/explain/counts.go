@@ -33,22 +33,28 @@ func formatFlowCounts(counts *pb.FlowCounts) string {
 
 // formatMissing returns "50 of 50000 packets (0.1%) missing".
 func formatMissing(counts *pb.FlowCounts) string {
-	if lateCount := counts.GetLostOrLateCount(); lateCount > 0 && counts.GetMissingCount() > 0 {
-		total := &pb.FlowCounts{EnteredCount: counts.GetEnteredCount(), MissingCount: counts.GetMissingCount() + lateCount}
-		return fmt.Sprintf("%s (%d may be late)", formatMissing(total), lateCount)
-	} else if lateCount > 0 {
-		return fmt.Sprintf("%d of %s lost or late", lateCount, FormatCount(counts.GetEnteredCount(), "packet"))
+	missingCount, lateCount, entered := counts.GetMissingCount(), counts.GetLostOrLateCount(), FormatCount(counts.GetEnteredCount(), "packet")
+	switch {
+	case lateCount > 0 && missingCount > 0:
+		return fmt.Sprintf("%d of %s missing and %d lost or late (%s in all)", missingCount, entered, lateCount, formatLossRate(missingCount+lateCount, counts))
+	case lateCount > 0:
+		return fmt.Sprintf("%d of %s lost or late", lateCount, entered)
+	case missingCount == 0 || counts.GetEnteredCount() == 0:
+		return fmt.Sprintf("%d of %s missing", missingCount, entered)
+	default:
+		return fmt.Sprintf("%d of %s (%s) missing", missingCount, entered, formatLossRate(missingCount, counts))
 	}
-	if counts.GetMissingCount() == 0 || counts.GetEnteredCount() == 0 {
-		return fmt.Sprintf("%d of %s missing", counts.GetMissingCount(), FormatCount(counts.GetEnteredCount(), "packet"))
-	}
-	percentage := 100 * float64(counts.GetMissingCount()) / float64(counts.GetEnteredCount())
+}
+
+// formatLossRate returns lostCount, which is not 0, as a percentage of the packets that counts saw enter.
+func formatLossRate(lostCount uint64, counts *pb.FlowCounts) string {
+	percentage := 100 * float64(lostCount) / float64(max(1, counts.GetEnteredCount()))
 	precision := 1
 	for scaled := percentage; scaled < 0.1; scaled *= 10 {
 		precision++
 	}
 	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(percentage, 'f', precision, 64), 64)
-	return fmt.Sprintf("%d of %s (%s%%) missing", counts.GetMissingCount(), FormatCount(counts.GetEnteredCount(), "packet"), formatNumber(rounded))
+	return formatNumber(rounded) + "%"
 }
 
 // summarizeFlowCounts returns a clause on the counts from the first hop to the last, or "" if result has none.

@@ -209,18 +209,26 @@ func (c *Cluster) ListActiveNodes(roles ...Role) []*Node {
 
 // Form does what `hoptrace cluster init` does, and returns when all controllers and collectors are ready.
 func (c *Cluster) Form(ctx context.Context) error {
-	first := c.listNodes(Controller)[0]
-	credentials, err := pki.LoadCredentials(filepath.Join(c.directory, certificateDirectory, first.Name), pki.RoleController)
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	var request sync.WaitGroup
 	defer request.Wait()
 	defer cancel()
 	// The request is repeated until ctx ends. The readiness of the nodes shows its result, and the cause of a failure.
-	request.Go(func() { _, _ = etcdserver.InitializeCluster(ctx, credentials, first.getAddress(peerPort)) })
+	request.Go(func() { _ = c.initialize(ctx) })
 	return WaitUntilReady(ctx, c.ListActiveNodes(Controller, Collector)...)
+}
+
+// initialize lets the controllers form a cluster if all are empty.
+func (c *Cluster) initialize(ctx context.Context) error {
+	first := c.listNodes(Controller)[0]
+	credentials, err := pki.LoadCredentials(filepath.Join(c.directory, certificateDirectory, first.Name), pki.RoleController)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	_, err = etcdserver.InitializeCluster(ctx, credentials, first.getAddress(peerPort))
+	return err
 }
 
 // WaitUntilReady returns when each of nodes, which are controllers and collectors, reports that it is ready.

@@ -144,7 +144,11 @@ func (c *Cluster) ApplyFault(fault *scenario.Fault, nodes []*Node, snapshotID st
 	}
 	end = func() error {
 		removeCuts()
-		return changeAll(func(node *Node) error { return node.update(func() { node.countFaultLocked(fault, -1) }) })
+		err := changeAll(func(node *Node) error { return node.update(func() { node.countFaultLocked(fault, -1) }) })
+		if err == nil && fault.Kind == scenario.EmptyDisk && len(nodes) == len(c.listNodes(Controller)) {
+			return c.initialize(context.Background())
+		}
+		return err
 	}
 	return end, changeAll(func(node *Node) error { return node.beginFault(fault, snapshotID) })
 }
