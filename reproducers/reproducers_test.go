@@ -53,7 +53,8 @@ func listScripts(t *testing.T, programDirectory string) (scripts []script) {
 	if len(paths) == 0 {
 		t.Fatalf("found no reproducer: %v", err)
 	}
-	for _, path := range paths {
+	// Of the others, the last groups have the longest scripts.
+	for _, path := range slices.Backward(paths) {
 		directory, coreCount := filepath.Dir(path), 1
 		for _, line := range readLines(t, directory, "cores") {
 			coreCount, err = strconv.Atoi(line)
