@@ -29,3 +29,9 @@ Eight files of statistics and the tracer's readings for them were deleted: about
 
 Beside a loss, `missing_count` included packets that the last mark had overtaken. Moving all of `recent_count` to `lost_or_late_count` would have emptied `missing_count` for a full queue, whose hop may always hold packets.
 So a hop or a path with 20 or more anchors moves only the deficit that is younger than the transit bound. A link, and a small sample, move all of it: a receive queue that drained 2 packets a second broke the narrower rule.
+
+## Standbys on real hosts
+
+`linux.yaml` failed once: a link after a NAT lost 8 of 80 marks, and none was proven. Its inventory declared no failover groups, so the routers counted as standbys of the receiver, and seven of the marks had left in the first 3 s.
+That those left before the standbys' counters began is inferred from the rule; why the last mark stayed unchecked is unknown. The inventory of real networks now states that no hop has a standby, which is true.
+The cost remains for inventories without groups. A standby's own fingerprints, kept from the start of the trace, would remove it.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/slowtest"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -54,6 +55,7 @@ func startServer(t *testing.T, flags ...string) *server {
 	if _, err := os.Stat(southboundSchema); err != nil {
 		t.Skipf("OVN is not installed: %v", err)
 	}
+	slowtest.Skip(t)
 	directory, err := os.MkdirTemp("", "ovn") // The path of t.TempDir is too long for a socket.
 	if err != nil {
 		t.Fatal(err)

@@ -22,10 +22,12 @@ func (n *Network) BuildInventory() *pb.InventoryEntries {
 	entries := &pb.InventoryEntries{}
 	var routerIDs []string
 	for _, h := range n.hops {
-		entries.Switches = append(entries.Switches, &pb.Switch{Id: h.ID, AgentAddress: h.agentProxyAddress})
+		entry := &pb.Switch{Id: h.ID, AgentAddress: h.agentProxyAddress}
 		if h.Role != scenario.Hypervisor {
-			routerIDs = append(routerIDs, h.ID)
+			// No hop can take over the address of another.
+			routerIDs, entry.FailoverGroup = append(routerIDs, h.ID), h.ID
 		}
+		entries.Switches = append(entries.Switches, entry)
 	}
 	for _, t := range n.tenants {
 		entries.Networks = append(entries.Networks, &pb.Network{Id: t.Name, Tenant: t.Name, RouterIds: routerIDs})
