@@ -31,7 +31,8 @@ Rejected: the sender's outer destination does not change in a takeover, and a re
 The first version lost every link that dies in mid-trace: nothing suspected it before the end of marking, so no standby counted in time. With a failover
 group in the plan, a gap in the deliveries is now a sign of loss at once. Standbys are read in each round, or no such trace could end early.
 
-With `simulate --situation any`, 1,500 schedules from seed 70000000, both forms together take `dropped` from 1,519 to 1,509 of 7,786 traces, and add 2 misses.
+With `simulate --situation address_takeover`, 3,000 schedules from seed 70000000, both forms together take the conclusive share from 85.76% to 85.57%, and with `--full-size`, 300 schedules, from 96.60% to 96.51%.
+They were not measured apart, nor with fingerprints. With `--situation any`, 1,500 schedules from seed 70000000, they take `dropped` from 1,519 to 1,509 of 7,786 traces, and add 2 misses.
 
 ## An unlisted standby
 

@@ -47,13 +47,17 @@ collectors reviews in every second, and each flow sends until its verdict, also 
 | Timeouts follow round trips; verdicts get twice the time of other work; collectors queue new traces | 170 | 820,000 to 1,000,000 | Stopped after 205 s, with at most 11,400 running |
 | The lab pauses the flows of waiting traces, and prioritizes the gateway | 275 | 530,000 to 720,000 | Ends. 99.49% conclusive, 384 unattached records |
 | Fingerprints in place of the link tests (seed 9302) | 270 | the same | Ends. 99.41% conclusive, 618 unattached records |
+| Each busy switch's process is prioritized; retries stay within the attachment period (seed 9303) | 290 | 500,000 to 750,000 | Ends after 488 s. 99.91% conclusive, every gate zero |
 
-The queue is the product's own gain: 105 to 170 verdicts a second with the flows of waiting traces still sending. **The last two rows have another workload:** the guests skipped 69 million packets,
-beside 199 million datagrams that crossed links. A real tenant's packets take no CPU time from the tracer, and no tracer can survive traffic that grows with its own backlog. But these
+The queue is the product's own gain: 105 to 170 verdicts a second with the flows of waiting traces still sending. **The last three rows have another workload:** the guests skipped 62 to 69 million packets,
+beside 195 to 199 million datagrams that crossed links. A real tenant's packets take no CPU time from the tracer, and no tracer can survive traffic that grows with its own backlog. But these
 runs are not comparable with the failure of 0.3.0, and no run without pausing was taken to its end.
 
-In both, every unattached record that was listed belonged to the two busiest routers. The stalled hosts that were inspected shared a process with the busiest. The threads of a busy switch share locks, so a preempted
-one stops the others. A process now gets a priority that follows its busiest switch.
+In the two runs with unattached records, every unattached record that was listed belonged to the two busiest routers. The stalled hosts that were inspected shared a process with the busiest. The threads of a busy switch share locks, so a preempted
+one stops the others. A process now gets a priority that follows its busiest switch. That change and the bound on retries were measured only together.
+
+The last run's 86 misses: 68 `hop_restarted`, 6 that omit the gateway's link, 5 `mark_unverified`, 4 `sample_incomplete` and 3 `mark_lost`. `peak` skips no packet at full size, and had 0 and 1
+misses with seeds 9304 and 9305. Further seeds were not run.
 
 ### Wrong guesses
 
