@@ -38,7 +38,11 @@ func (s *summarizer) doubtMarksBeforeStandbyCounters(link *suspectLink) {
 	groupMask := s.findHop(link.receiverID).GetFailoverGroupMask()
 	for _, standby := range s.evidence.GetHops() {
 		standbyID := standby.GetSwitchId()
-		if standby.GetFailoverGroupMask()&groupMask == 0 || standbyID == link.senderID || s.hasSentMarks(link.senderID, standbyID) {
+		if standby.GetFailoverGroupMask()&groupMask == 0 || standbyID == link.senderID || standbyID == link.receiverID {
+			continue
+		}
+		if s.hasSentMarks(link.senderID, standbyID) {
+			s.checkParallelBranch(link, standbyID)
 			continue
 		}
 		// The proof itself waits for a hint that has never answered, and names it as the cause.
@@ -52,6 +56,30 @@ func (s *summarizer) doubtMarksBeforeStandbyCounters(link *suspectLink) {
 				mark.from.setMarkCheck(pb.MarkCheck_marks_unchecked)
 			}
 		}
+	}
+}
+
+// checkParallelBranch withdraws the loss of each mark that vanished on link, unless the rings of standbyID lack its
+// fingerprint. That standby gets other packets of the flow from the sender, so its counters do not stay at zero.
+func (s *summarizer) checkParallelBranch(link *suspectLink, standbyID string) {
+	for _, mark := range link.vanished {
+		if !mark.from.isProvenLost() {
+			continue
+		}
+		check := pb.MarkCheck_marks_unchecked
+		for _, standby := range s.log.epochs {
+			if standby.facts.GetSwitchId() != standbyID || mark.from.fingerprint == 0 {
+				continue
+			}
+			switch query := s.askForArrivals(link, standby, mark); {
+			case query == nil:
+			case query.answer == nil && check == pb.MarkCheck_marks_unchecked:
+				check = pb.MarkCheck_fingerprint_awaited
+			case query.answer != nil && query.getMaxCount() == 0 && query.isComplete(query.message.GetStart()):
+				check = mark.from.getMarkCheck()
+			}
+		}
+		mark.from.setMarkCheck(check)
 	}
 }
 
