@@ -8,7 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/curiocloud/hoptrace/agent/wire"
-	_ "github.com/curiocloud/hoptrace/internal/propertyseed"
+	_ "github.com/curiocloud/hoptrace/internal/testutil/propertyseed"
 	"github.com/curiocloud/hoptrace/mark"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/remoteclock"
+	"github.com/curiocloud/hoptrace/internal/util/remoteclock"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )

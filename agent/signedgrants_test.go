@@ -11,8 +11,8 @@ import (
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/agent/agenttls"
 	"github.com/curiocloud/hoptrace/internal/lab/grantsigner"
-	"github.com/curiocloud/hoptrace/internal/pki"
-	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -5,7 +5,7 @@
 Lists with any filters at p99 under 50 ms, and incidents over any period under 1 s, with 20 million skewed traces and memory that does not grow. The index in
 memory (trace-listing.md) grew with the traces. A prototype with one Pebble key for each trace and filter took 22 ms for one filter and 98 ms for two.
 
-The first design, on Pebble, is described first. It missed the targets, and [runs](#runs-replace-pebble) replaced it. Its code is `internal/archive/index` at 1597899.
+The first design, on Pebble, is described first. It missed the targets, and [runs](#runs-replace-pebble) replaced it. Its code is `internal/storage/archive/index` at 1597899.
 
 ## Lists
 

@@ -30,4 +30,4 @@ One core each would save about 5 minutes. It was not tried, because under load o
 
 - With a load of 97 on 32 cores, the machine of `TestOVN` stalled for up to 0.7 s. With 0.3 s of injected jitter two traces exceeded the transit bound, and were rightly inconclusive. The test needs its own cores.
 - The controller's tests, unabridged on four cores, once timed out after 5 s for the archive's index. They are not part of `-short`.
-- The tests of `internal/ovn` needed `ovsdb-server`, which is not on an ordinary user's `PATH`. They are not part of `-short` either.
+- The tests of `internal/datapath/ovn` needed `ovsdb-server`, which is not on an ordinary user's `PATH`. They are not part of `-short` either.

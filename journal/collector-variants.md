@@ -58,7 +58,7 @@ Standing connections were [rejected earlier](comparisons.md).
 
 ## Resumed sessions
 
-`go test ./internal/pki -run '^$' -bench DialAgent -cpu 1`, both sides, on a busy machine: 748 to 792 µs for a full handshake and 500 to 573 µs for a resumed one. A session takes 1,088 bytes.
+`go test ./internal/security/pki -run '^$' -bench DialAgent -cpu 1`, both sides, on a busy machine: 748 to 792 µs for a full handshake and 500 to 573 µs for a resumed one. A session takes 1,088 bytes.
 A P-256 key exchange was again equal to X25519: 762 to 847 µs against 765 to 891. The runs above lasted a minute, so most dials were a collector's first to that switch. The share of resumed ones was not counted,
 and the 5% is more than I calculate for it; part may be noise.
 

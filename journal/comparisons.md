@@ -37,7 +37,7 @@ slower, with marking stretched to 34 and 37 s at p99; their 8 cores were probabl
 
 **Connections.** Keeping every connection open took the dials for a trace from 1.72 to 1.65, since few traces share a hypervisor within a minute. It changed neither wait nor CPU, and took the
 collectors from 394 to 479 MiB. That variant does not dial ahead, so the gain of connections to the whole fleet is a calculation. A handshake takes 0.77 to 0.80 ms of CPU for both sides together
-(`go test ./internal/pki -bench Handshake/p256 -cpu 1`), or 1.4 ms for a trace. The time from the acknowledgement to the first mark is only 0.11 s above the injected arming delay at the median, and
+(`go test ./internal/security/pki -bench Handshake/p256 -cpu 1`), or 1.4 ms for a trace. The time from the acknowledgement to the first mark is only 0.11 s above the injected arming delay at the median, and
 that includes the first grant's paced write. Only the first hop's dial precedes it. So standing connections could save milliseconds of a 32 s wait, and the tenth of the collectors' CPU that a
 [profile](collector-cost.md) gave to dials, for 40,600 connections at each collector. Pull stays.
 

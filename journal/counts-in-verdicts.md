@@ -1,6 +1,6 @@
 # What the flow counts may conclude
 
-Counters withhold, and never name. This entry is about the arithmetic in `internal/evidence`; the agent's side has its own. [surplus](surplus.md) has replaced its rules for links and tails.
+Counters withhold, and never name. This entry is about the arithmetic in `internal/verdict/evidence`; the agent's side has its own. [surplus](surplus.md) has replaced its rules for links and tails.
 
 ## Marks that vanish on a link
 

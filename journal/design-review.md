@@ -38,7 +38,7 @@ refused, and only ordinary retention, which has no puts, frees space.
 ## The first list of incidents
 
 etcd counts the rest of a range for every page, so paging through one minute of 100,000 losses was quadratic. The minute's count is known,
-so it is now read in parts of about 256 keys. `go test ./internal/store -run '^$' -bench FirstIncidentList -benchtime 1x`, 500,000 losses,
+so it is now read in parts of about 256 keys. `go test ./internal/storage/store -run '^$' -bench FirstIncidentList -benchtime 1x`, 500,000 losses,
 alternately: 9.7, 8.4 and 7.7 s before; 1.7, 1.6 and 1.5 s after. The 35 s in [trace-listing.md](trace-listing.md) came from a store that also held a
 million traces, and that case was not measured again.
 
@@ -56,7 +56,7 @@ only usable ones. The lab advertises its proxies; otherwise collectors would rou
 | `member remove` of a leader that had just died failed with "leader changed", in 7 of 12 runs of the existing test under load. | The read is repeated. 0 of 18 failed afterwards. |
 | A batch cell `5 353` with a no-break space was traced as port 5, and two ports on separate lines as the first. | A port, address or protocol cell with any separator is refused. |
 | The table of packages was wrong in several rows, and lacked seven packages. | Corrected. A test reads it and checks every import. |
-| Nothing obliged a later release to read today's backups. | `internal/store/testdata/format-1`, with real verdicts. |
+| Nothing obliged a later release to read today's backups. | `internal/storage/store/testdata/format-1`, with real verdicts. |
 | Property tests drew a random seed in CI. | `.ci/run` sets `RAPID_SEED`. |
 | `switchhost.MigrateVM` and `inventory.Writer` had no caller but tests. The external port's name was defined three times in the product. | Removed, moved or merged. |
 
@@ -114,8 +114,8 @@ Kept: an unknown column is refused, since it may be a misspelled optional one. A
 
 ## Fourth reading: commits, the archive and the proofs
 
-A model that wrote none of this code read `internal/commit`, `commitservice`, `ownership`, `proof`, `fact`, and `archive` with its replicated store. It looked for lost data, a
-second verdict, unbounded memory and false blame. It did not read the archive's index, the segment format, the bucket client, or the store's transactions and `internal/evidence`, on which
+A model that wrote none of this code read `internal/verdict/commit`, `commitservice`, `ownership`, `proof`, `fact`, and `archive` with its replicated store. It looked for lost data, a
+second verdict, unbounded memory and false blame. It did not read the archive's index, the segment format, the bucket client, or the store's transactions and `internal/verdict/evidence`, on which
 the others rest. The findings come from reading, not from runs.
 
 | finding | where | outcome |
@@ -138,8 +138,8 @@ Suspected, and found sound:
 
 ## Fifth reading: the log of traces and the index of runs
 
-A model that wrote none of it read `internal/store` with `tracelog`, the archive's index, its archiver, backup and restore, and most of the changes since 0f5683d to commits, access, the tracer, the facts and the
-Linux agent. Of `internal/evidence` and `internal/proof` it read only most of the new files, and of the lab nothing. It found no way to lose or change a trace.
+A model that wrote none of it read `internal/storage/store` with `tracelog`, the archive's index, its archiver, backup and restore, and most of the changes since 0f5683d to commits, access, the tracer, the facts and the
+Linux agent. Of `internal/verdict/evidence` and `internal/verdict/proof` it read only most of the new files, and of the lab nothing. It found no way to lose or change a trace.
 
 | finding | evidence | change |
 |---|---|---|

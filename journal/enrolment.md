@@ -30,7 +30,7 @@ While a controller starts, it answered every call without a bearer token with 40
 
 ## Measurement
 
-`go test ./internal/daemon -run FleetEnrols -v -switch-count 40600`: three controllers, 256 switches at a time in one process, each with its own key, directory and TLS connection, and one controller
+`go test ./internal/cli/daemon -run FleetEnrols -v -switch-count 40600`: three controllers, 256 switches at a time in one process, each with its own key, directory and TLS connection, and one controller
 killed halfway. One run, at a load average of 100 on 32 cores.
 
 | | 100 switches | 40,600 |

@@ -8,10 +8,10 @@ each fix was one more case. On traffic that it was not built with, it said `no_l
 
 ## The design
 
-- `internal/fact` restates evidence as facts with intervals. A `Time` carries its epoch, so that two times of one hop compare exactly and all others through
+- `internal/verdict/fact` restates evidence as facts with intervals. A `Time` carries its epoch, so that two times of one hop compare exactly and all others through
   clock bounds. That removed the separate same-hop and cross-hop versions of the gap and watermark rules.
-- `internal/proof/claims.go` lists the premises of each claim. A claim has a first missing premise or is proven. `Missing.GetReason` is the only mapping to reasons.
-- `internal/evidence` still summarizes records as trails, and splits a trail until its intervals give the conclusion of each packet.
+- `internal/verdict/proof/claims.go` lists the premises of each claim. A claim has a first missing premise or is proven. `Missing.GetReason` is the only mapping to reasons.
+- `internal/verdict/evidence` still summarizes records as trails, and splits a trail until its intervals give the conclusion of each packet.
 - The tracer has four phases. Each `Advance` states its needs anew, and a session turns the difference to what the hop has acknowledged into requests.
 
 ## Options

@@ -69,7 +69,7 @@ The check now loads the kind of program that the agent uses.
 
 ## Cost of an unmarked packet
 
-`go test ./internal/linux/hooks -bench .`, in ns, with the empty program's 35 included. Each column has the earlier changes.
+`go test ./internal/datapath/linux/hooks -bench .`, in ns, with the empty program's 35 included. Each column has the earlier changes.
 
 | program | underlay reads in place | use counts by port and network | all headers read in place |
 |---|---|---|---|

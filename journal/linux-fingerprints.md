@@ -23,7 +23,7 @@ Go reads the mapped memory only when a collector asks. The buckets are per CPU, 
 
 ## Cost
 
-`go test ./internal/linux/hooks -bench .`, one run on a busy 32-core VM with Linux 7.3, for the underlay's ingress program: 384 ns for a counted packet, with its hash, and 512 ns with
+`go test ./internal/datapath/linux/hooks -bench .`, one run on a busy 32-core VM with Linux 7.3, for the underlay's ingress program: 384 ns for a counted packet, with its hash, and 512 ns with
 its ring entry. Another flow of the same network takes 46 ns, because the prefilter has a term for a pair of addresses. A scope of a whole network sends all its packets through the parser. The rings take 48 MiB.
 
 The verifier of Linux 6.1 needs 412,370 steps for that program, up from 102,112; its limit is 1,000,000, and 6.12 needs 45,301. A first version of the pull added the parser's offset to a packet pointer, which took the egress

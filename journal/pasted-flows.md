@@ -22,7 +22,7 @@ each standard form at every column.
 
 **Measured.** 0.14 to 0.19 ms for a conntrack line. The input that was taken for the worst, 8 KiB in 16 readings, was not: in a pasted capture the protocol
 of the whole text was inferred again for each packet. It is now inferred once, and the patterns without a literal prefix run only if a substring that they
-require is present. `go test ./internal/flowtext -run '^$' -bench Parse -benchtime 10x`, one run each on 2 busy cores:
+require is present. `go test ./internal/input/flowtext -run '^$' -bench Parse -benchtime 10x`, one run each on 2 busy cores:
 
 | input | before | after |
 |---|---|---|

@@ -178,7 +178,7 @@ At 1e6e154, each benchmark had 8 cores and one etcd member. Lists are measured i
 
 ```sh
 go test ./internal/controller -run '^$' -bench Fleet/import -benchtime 1x                # three runs
-go test ./internal/store -run '^$' -bench StoredVerdicts -benchtime 30x -timeout 30m     # one run
+go test ./internal/storage/store -run '^$' -bench StoredVerdicts -benchtime 30x -timeout 30m     # one run
 ```
 
 | operation | time |

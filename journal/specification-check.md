@@ -8,7 +8,7 @@
 | RFC 8926 (Geneve) | The RFC's sections 3.2 to 3.5.1, 4.1, 4.2, 6.3 to 6.6 and 7, in the English column of the copy in `tex2e/rfc-translater`. Before that, draft-ietf-nvo3-geneve-16 |
 | RFC 7348 (VXLAN) | The RFC's sections 4.1 to 4.3, and 5 up to its IPv6 figure, from the same source. Before that, draft-mahalingam-dutt-dcops-vxlan-09 |
 | VXLAN-GPE | Sections 3 and 4 of draft-ietf-nvo3-vxlan-gpe-12. **Not revision 13** |
-| Open vSwitch | Passages of ovs-actions(7) of 3.1, and `lib/tun-metadata.c` of **an older release**. Not the source of the translation, of packet-in messages or of flow statistics: those assumptions rest on the tests of `internal/ovs` |
+| Open vSwitch | Passages of ovs-actions(7) of 3.1, and `lib/tun-metadata.c` of **an older release**. Not the source of the translation, of packet-in messages or of flow statistics: those assumptions rest on the tests of `internal/datapath/ovs` |
 | etcd 3.7.4, Connect 1.21.1 | The functions named below. The disk guard's use of the log and of Raft was not read again; see disk-guard.md |
 
 ## Mismatches

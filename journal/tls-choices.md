@@ -7,7 +7,7 @@ Peers must be verified by role and name, because addresses change and an agent m
 
 ## Key type and key exchange
 
-`go test ./internal/pki -run '^$' -bench . -cpu 1`, three runs on a shared AMD EPYC VM. CPU time of both sides of one mutual TLS 1.3
+`go test ./internal/security/pki -run '^$' -bench . -cpu 1`, three runs on a shared AMD EPYC VM. CPU time of both sides of one mutual TLS 1.3
 handshake, in ms; the authority is P-256 in every row.
 
 | Node keys | P-256 exchange | X25519 | X25519MLKEM768 (Go's default) |

@@ -9,7 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	_ "github.com/curiocloud/hoptrace/internal/propertyseed"
+	_ "github.com/curiocloud/hoptrace/internal/testutil/propertyseed"
 	"github.com/curiocloud/hoptrace/mark"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 )
 
 // poolSize cores are shared by a few scripts, so that each can burst while its processes start.

@@ -19,8 +19,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
-	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/internal/testutil/expectedfailure"
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 )
 
 const (

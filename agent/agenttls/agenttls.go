@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
 )
 
 // Server is the certificate of one switch. Renewed files and revocations take effect without a restart.

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
 )
 
 func TestServerChecksSwitchIDAndAcceptsOnlyCollectors(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/curiocloud/hoptrace/internal/contexttime"
-	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
+	"github.com/curiocloud/hoptrace/internal/util/contexttime"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

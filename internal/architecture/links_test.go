@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 )
 
 var (

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/curiocloud/hoptrace/internal/requesttext"
-	"github.com/curiocloud/hoptrace/internal/rowfile"
+	"github.com/curiocloud/hoptrace/internal/input/requesttext"
+	"github.com/curiocloud/hoptrace/internal/input/rowfile"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/curiocloud/hoptrace/internal/client"
-	"github.com/curiocloud/hoptrace/internal/enrolment"
-	"github.com/curiocloud/hoptrace/internal/explain"
-	"github.com/curiocloud/hoptrace/internal/requesttext"
+	"github.com/curiocloud/hoptrace/internal/cli/client"
+	"github.com/curiocloud/hoptrace/internal/controller/enrolment"
+	"github.com/curiocloud/hoptrace/internal/input/requesttext"
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
 )

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/curiocloud/hoptrace/internal/contexttime"
-	inventorytable "github.com/curiocloud/hoptrace/internal/inventory/table"
-	"github.com/curiocloud/hoptrace/internal/ovn"
+	"github.com/curiocloud/hoptrace/internal/datapath/ovn"
+	inventorytable "github.com/curiocloud/hoptrace/internal/storage/inventory/table"
+	"github.com/curiocloud/hoptrace/internal/util/contexttime"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -16,10 +16,10 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/curiocloud/hoptrace/internal/apitest"
-	"github.com/curiocloud/hoptrace/internal/inventory"
-	inventorytable "github.com/curiocloud/hoptrace/internal/inventory/table"
-	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/internal/storage/inventory"
+	inventorytable "github.com/curiocloud/hoptrace/internal/storage/inventory/table"
+	"github.com/curiocloud/hoptrace/internal/testutil/apitest"
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
 )

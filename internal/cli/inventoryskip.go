@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/curiocloud/hoptrace/internal/inventory"
+	"github.com/curiocloud/hoptrace/internal/storage/inventory"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

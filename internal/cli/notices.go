@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/contexttime"
-	"github.com/curiocloud/hoptrace/internal/explain"
+	"github.com/curiocloud/hoptrace/internal/util/contexttime"
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curiocloud/hoptrace/internal/explain"
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 	"github.com/curiocloud/hoptrace/internal/version"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )

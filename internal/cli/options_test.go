@@ -9,8 +9,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/curiocloud/hoptrace/internal/apitest"
-	"github.com/curiocloud/hoptrace/internal/requesttext"
+	"github.com/curiocloud/hoptrace/internal/input/requesttext"
+	"github.com/curiocloud/hoptrace/internal/testutil/apitest"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

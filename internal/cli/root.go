@@ -12,11 +12,11 @@ import (
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
-	"github.com/curiocloud/hoptrace/internal/client"
-	"github.com/curiocloud/hoptrace/internal/daemon"
-	"github.com/curiocloud/hoptrace/internal/explain"
-	"github.com/curiocloud/hoptrace/internal/linux"
-	"github.com/curiocloud/hoptrace/internal/ovs"
+	"github.com/curiocloud/hoptrace/internal/cli/client"
+	"github.com/curiocloud/hoptrace/internal/cli/daemon"
+	"github.com/curiocloud/hoptrace/internal/datapath/linux"
+	"github.com/curiocloud/hoptrace/internal/datapath/ovs"
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 	"github.com/curiocloud/hoptrace/internal/version"
 )
 

@@ -12,11 +12,11 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/curiocloud/hoptrace/internal/client"
-	"github.com/curiocloud/hoptrace/internal/explain"
-	"github.com/curiocloud/hoptrace/internal/flowtext"
-	"github.com/curiocloud/hoptrace/internal/requesttext"
-	"github.com/curiocloud/hoptrace/internal/rowfile"
+	"github.com/curiocloud/hoptrace/internal/cli/client"
+	"github.com/curiocloud/hoptrace/internal/input/flowtext"
+	"github.com/curiocloud/hoptrace/internal/input/requesttext"
+	"github.com/curiocloud/hoptrace/internal/input/rowfile"
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

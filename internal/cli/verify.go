@@ -10,12 +10,12 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/curiocloud/hoptrace/internal/explain"
-	"github.com/curiocloud/hoptrace/internal/fact"
-	"github.com/curiocloud/hoptrace/internal/proof"
-	"github.com/curiocloud/hoptrace/internal/rowfile"
-	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	"github.com/curiocloud/hoptrace/internal/input/rowfile"
+	"github.com/curiocloud/hoptrace/internal/storage/store/traceid"
 	"github.com/curiocloud/hoptrace/internal/verdict"
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
+	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 )
 
 // The file has an export of release 0.2.0 for each outcome and reason. It must never be generated again.

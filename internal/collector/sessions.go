@@ -14,10 +14,10 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/curiocloud/hoptrace/internal/collector/engine"
-	"github.com/curiocloud/hoptrace/internal/commit"
-	"github.com/curiocloud/hoptrace/internal/contexttime"
-	"github.com/curiocloud/hoptrace/internal/pki"
-	"github.com/curiocloud/hoptrace/internal/progressconn"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
+	"github.com/curiocloud/hoptrace/internal/util/contexttime"
+	"github.com/curiocloud/hoptrace/internal/util/progressconn"
+	"github.com/curiocloud/hoptrace/internal/verdict/commit"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent/wire"
-	"github.com/curiocloud/hoptrace/internal/pki"
-	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/curiocloud/hoptrace/internal/controller"
-	"github.com/curiocloud/hoptrace/internal/inventory/table"
-	"github.com/curiocloud/hoptrace/internal/store/storetest"
+	"github.com/curiocloud/hoptrace/internal/storage/inventory/table"
+	"github.com/curiocloud/hoptrace/internal/storage/store/storetest"
 )
 
 // BenchmarkAddressLookup searches an inventory of -vm-count VMs. The tenant "large" has 2,000 networks, and the others two.

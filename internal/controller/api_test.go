@@ -14,10 +14,10 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/controller"
-	"github.com/curiocloud/hoptrace/internal/ownership"
-	"github.com/curiocloud/hoptrace/internal/store/storetest"
+	"github.com/curiocloud/hoptrace/internal/controller/ownership"
+	"github.com/curiocloud/hoptrace/internal/storage/store/storetest"
+	"github.com/curiocloud/hoptrace/internal/util/contexttime"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"

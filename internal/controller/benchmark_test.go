@@ -15,7 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/curiocloud/hoptrace/internal/controller"
-	"github.com/curiocloud/hoptrace/internal/store/storetest"
+	"github.com/curiocloud/hoptrace/internal/storage/store/storetest"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

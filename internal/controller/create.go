@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/curiocloud/hoptrace/internal/auth"
-	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/security/auth"
+	"github.com/curiocloud/hoptrace/internal/storage/store"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -3,7 +3,7 @@ package controller
 import (
 	"slices"
 
-	"github.com/curiocloud/hoptrace/internal/inventory"
+	"github.com/curiocloud/hoptrace/internal/storage/inventory"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/curiocloud/hoptrace/internal/inventory/table"
-	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/storage/inventory/table"
+	"github.com/curiocloud/hoptrace/internal/storage/store"
 )
 
 func newError(code connect.Code, format string, arguments ...any) *connect.Error {

@@ -10,9 +10,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/curiocloud/hoptrace/internal/archive"
-	"github.com/curiocloud/hoptrace/internal/archive/index"
-	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	"github.com/curiocloud/hoptrace/internal/storage/archive"
+	"github.com/curiocloud/hoptrace/internal/storage/archive/index"
+	"github.com/curiocloud/hoptrace/internal/storage/store/traceid"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

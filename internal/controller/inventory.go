@@ -7,8 +7,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/curiocloud/hoptrace/internal/auth"
-	"github.com/curiocloud/hoptrace/internal/inventory"
+	"github.com/curiocloud/hoptrace/internal/security/auth"
+	"github.com/curiocloud/hoptrace/internal/storage/inventory"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/contexttime"
-	"github.com/curiocloud/hoptrace/internal/redaction"
-	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	"github.com/curiocloud/hoptrace/internal/controller/redaction"
+	"github.com/curiocloud/hoptrace/internal/storage/store/traceid"
+	"github.com/curiocloud/hoptrace/internal/util/contexttime"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/curiocloud/hoptrace/internal/controller"
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
+	"github.com/curiocloud/hoptrace/internal/testutil/expectedfailure"
 )
 
 func TestControllersTogetherKeepTheAdmissionLimit(t *testing.T) {

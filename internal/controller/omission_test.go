@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/curiocloud/hoptrace/internal/archive"
-	"github.com/curiocloud/hoptrace/internal/auth"
-	"github.com/curiocloud/hoptrace/internal/explain"
+	"github.com/curiocloud/hoptrace/internal/security/auth"
+	"github.com/curiocloud/hoptrace/internal/storage/archive"
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 )
 
 func TestLimitedCallerLearnsOnlyThatTracesAreOmitted(t *testing.T) {

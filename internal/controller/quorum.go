@@ -5,7 +5,7 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/storage/store"
 )
 
 // runWithQuorum calls run, which may take minutes. The store retries until a context ends, so it ends that of run once a probe of

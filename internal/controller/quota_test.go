@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/controller"
-	"github.com/curiocloud/hoptrace/internal/store/layout"
-	"github.com/curiocloud/hoptrace/internal/store/storetest"
+	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
+	"github.com/curiocloud/hoptrace/internal/storage/store/storetest"
 )
 
 func TestSubmissionsThatWaitTogetherKeepTheQuota(t *testing.T) {

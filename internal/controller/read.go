@@ -11,10 +11,10 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/curiocloud/hoptrace/internal/auth"
-	"github.com/curiocloud/hoptrace/internal/explain"
-	"github.com/curiocloud/hoptrace/internal/store"
-	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	"github.com/curiocloud/hoptrace/internal/security/auth"
+	"github.com/curiocloud/hoptrace/internal/storage/store"
+	"github.com/curiocloud/hoptrace/internal/storage/store/traceid"
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )

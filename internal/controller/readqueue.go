@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/auth"
-	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/security/auth"
+	"github.com/curiocloud/hoptrace/internal/storage/store"
 )
 
 // maxReadsPerCaller leaves a quarter of the store's concurrent reads to the other callers.

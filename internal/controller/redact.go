@@ -7,10 +7,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/curiocloud/hoptrace/internal/auth"
-	"github.com/curiocloud/hoptrace/internal/redaction"
-	"github.com/curiocloud/hoptrace/internal/store"
-	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	"github.com/curiocloud/hoptrace/internal/controller/redaction"
+	"github.com/curiocloud/hoptrace/internal/security/auth"
+	"github.com/curiocloud/hoptrace/internal/storage/store"
+	"github.com/curiocloud/hoptrace/internal/storage/store/traceid"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

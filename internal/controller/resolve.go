@@ -11,9 +11,9 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/flow"
-	"github.com/curiocloud/hoptrace/internal/inventory"
-	"github.com/curiocloud/hoptrace/internal/inventory/table"
-	"github.com/curiocloud/hoptrace/internal/store"
+	"github.com/curiocloud/hoptrace/internal/storage/inventory"
+	"github.com/curiocloud/hoptrace/internal/storage/inventory/table"
+	"github.com/curiocloud/hoptrace/internal/storage/store"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

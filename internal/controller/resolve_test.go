@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/curiocloud/hoptrace/internal/controller"
-	"github.com/curiocloud/hoptrace/internal/requesttext"
+	"github.com/curiocloud/hoptrace/internal/input/requesttext"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/curiocloud/hoptrace/flow"
-	"github.com/curiocloud/hoptrace/internal/inventory"
-	"github.com/curiocloud/hoptrace/internal/inventory/table"
+	"github.com/curiocloud/hoptrace/internal/storage/inventory"
+	"github.com/curiocloud/hoptrace/internal/storage/inventory/table"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/curiocloud/hoptrace/internal/slowtest"
+	"github.com/curiocloud/hoptrace/internal/testutil/slowtest"
 )
 
 func TestMain(m *testing.M) { os.Exit(slowtest.RunPackage(m)) }

@@ -11,10 +11,10 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/curiocloud/hoptrace/internal/archive"
-	"github.com/curiocloud/hoptrace/internal/client"
+	"github.com/curiocloud/hoptrace/internal/cli/client"
 	"github.com/curiocloud/hoptrace/internal/controller"
-	"github.com/curiocloud/hoptrace/internal/store/storetest"
+	"github.com/curiocloud/hoptrace/internal/storage/archive"
+	"github.com/curiocloud/hoptrace/internal/storage/store/storetest"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

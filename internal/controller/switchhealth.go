@@ -3,8 +3,8 @@ package controller
 import (
 	"context"
 
-	"github.com/curiocloud/hoptrace/internal/auth"
-	"github.com/curiocloud/hoptrace/internal/commitservice"
+	"github.com/curiocloud/hoptrace/internal/controller/commitservice"
+	"github.com/curiocloud/hoptrace/internal/security/auth"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )

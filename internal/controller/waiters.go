@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/auth"
+	"github.com/curiocloud/hoptrace/internal/security/auth"
 	"github.com/curiocloud/hoptrace/mark"
 )
 

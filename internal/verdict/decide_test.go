@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/evidence"
-	"github.com/curiocloud/hoptrace/internal/proof"
+	"github.com/curiocloud/hoptrace/internal/verdict/evidence"
+	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -5,9 +5,9 @@ import (
 	"os"
 	"testing"
 
-	"github.com/curiocloud/hoptrace/internal/explain"
-	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 	"github.com/curiocloud/hoptrace/internal/verdict"
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 )
 
 // The file has verdicts that the simulation of release 0.3.0 gave, with its wording. It must never be generated again.

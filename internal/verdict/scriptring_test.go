@@ -6,8 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/curiocloud/hoptrace/internal/evidence"
-	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
+	"github.com/curiocloud/hoptrace/internal/verdict/evidence"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/agent/wire"
-	"github.com/curiocloud/hoptrace/internal/fact"
-	"github.com/curiocloud/hoptrace/internal/packetset"
-	"github.com/curiocloud/hoptrace/internal/proof"
+	"github.com/curiocloud/hoptrace/internal/util/packetset"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
+	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )

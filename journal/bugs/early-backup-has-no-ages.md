@@ -4,4 +4,4 @@
 - **Showed** as restored traces that age from the restore, so they are kept for up to twice the retention.
 - **Cause.** The ages came from the last reading of the retention clock, which is 0 until its first.
 - **Fix.** A backup reads the clock first.
-- **Test.** The tests of `internal/archive/failedrestores_test.go`, which failed repeatedly without it.
+- **Test.** The tests of `internal/storage/archive/failedrestores_test.go`, which failed repeatedly without it.

@@ -16,4 +16,4 @@ A restore takes over the list, but not from an incomplete backup, because the ea
 **Files of 0.2.0** have no ID, and the first fix still ordered them by tags, so one could be replaced after a rollback. Refusing them would fail every scheduled backup after an upgrade. Unless the cluster
 was restored from it, such a file is now linked to `FILE.old-TIME` first, which costs one spare file for each path. A backup by a controller of 0.2.0 is still compared by tags alone: every one would be kept.
 
-**Tests.** Those of `internal/archive/succession_test.go`, `TestBackupKeepsAFileOfAnEarlierReleaseUnderASecondName`, and `operator/later-backup-replaced-after-restore`.
+**Tests.** Those of `internal/storage/archive/succession_test.go`, `TestBackupKeepsAFileOfAnEarlierReleaseUnderASecondName`, and `operator/later-backup-replaced-after-restore`.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
-	"github.com/curiocloud/hoptrace/internal/remoteclock"
+	"github.com/curiocloud/hoptrace/internal/util/remoteclock"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

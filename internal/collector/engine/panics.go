@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"runtime/debug"
 
-	"github.com/curiocloud/hoptrace/internal/store/traceid"
+	"github.com/curiocloud/hoptrace/internal/storage/store/traceid"
 )
 
 // advanceDriver contains a panic of the tracer, if Config.ContainsPanics is set. Whatever state or report caused it would

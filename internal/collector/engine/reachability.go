@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
-	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/curiocloud/hoptrace/internal/commit"
+	"github.com/curiocloud/hoptrace/internal/verdict/commit"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/flow"
-	"github.com/curiocloud/hoptrace/internal/evidence"
-	"github.com/curiocloud/hoptrace/internal/proof"
+	"github.com/curiocloud/hoptrace/internal/verdict/evidence"
+	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

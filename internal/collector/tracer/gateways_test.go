@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/curiocloud/hoptrace/agent"
-	"github.com/curiocloud/hoptrace/internal/slowtest"
+	"github.com/curiocloud/hoptrace/internal/testutil/slowtest"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

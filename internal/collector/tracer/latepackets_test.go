@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/curiocloud/hoptrace/internal/slowtest"
+	"github.com/curiocloud/hoptrace/internal/testutil/slowtest"
 )
 
 // forEachStartTime runs a trace for each time of the sample at which prepare's fault can start, and passes it to check.

@@ -3,8 +3,8 @@ package tracer
 import (
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/evidence"
-	"github.com/curiocloud/hoptrace/internal/proof"
+	"github.com/curiocloud/hoptrace/internal/verdict/evidence"
+	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 )
 
 // A queue that drops probes may have been filled by them. The last probes then follow a pause, and show whether it stays

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"github.com/curiocloud/hoptrace/agent"
-	"github.com/curiocloud/hoptrace/internal/explain"
-	"github.com/curiocloud/hoptrace/internal/pki"
-	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

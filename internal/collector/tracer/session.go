@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/evidence"
+	"github.com/curiocloud/hoptrace/internal/verdict/evidence"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/evidence"
-	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/verdict/evidence"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )

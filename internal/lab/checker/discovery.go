@@ -9,7 +9,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
-	"github.com/curiocloud/hoptrace/internal/packetset"
+	"github.com/curiocloud/hoptrace/internal/util/packetset"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

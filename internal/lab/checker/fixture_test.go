@@ -13,7 +13,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
-	"github.com/curiocloud/hoptrace/internal/packetset"
+	"github.com/curiocloud/hoptrace/internal/util/packetset"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )

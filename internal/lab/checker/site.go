@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
-	"github.com/curiocloud/hoptrace/internal/packetset"
+	"github.com/curiocloud/hoptrace/internal/util/packetset"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -16,10 +16,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/archive/buckettest"
-	"github.com/curiocloud/hoptrace/internal/etcdserver"
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
-	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
+	"github.com/curiocloud/hoptrace/internal/storage/archive/buckettest"
+	"github.com/curiocloud/hoptrace/internal/storage/etcdserver"
 )
 
 const (

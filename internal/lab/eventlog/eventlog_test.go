@@ -15,7 +15,7 @@ import (
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
-	"github.com/curiocloud/hoptrace/internal/slowtest"
+	"github.com/curiocloud/hoptrace/internal/testutil/slowtest"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/timequeue"
+	"github.com/curiocloud/hoptrace/internal/util/timequeue"
 )
 
 // Kind is the effect of a Fault.

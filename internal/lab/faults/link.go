@@ -11,7 +11,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent/wire"
 	"github.com/curiocloud/hoptrace/internal/lab/draw"
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
-	"github.com/curiocloud/hoptrace/internal/timequeue"
+	"github.com/curiocloud/hoptrace/internal/util/timequeue"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

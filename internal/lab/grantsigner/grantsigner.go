@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/agent/wire"
-	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/lab/history"
-	"github.com/curiocloud/hoptrace/internal/slowtest"
+	"github.com/curiocloud/hoptrace/internal/testutil/slowtest"
 )
 
 // programVariable makes the test binary act as hoptrace-lab, also in the nodes that it starts.

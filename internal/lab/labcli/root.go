@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curiocloud/hoptrace/internal/cli"
-	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/lab/cluster"
 	"github.com/curiocloud/hoptrace/internal/lab/simulation"
 	"github.com/curiocloud/hoptrace/internal/lab/switchhost"
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 	"github.com/curiocloud/hoptrace/internal/version"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/lab/cluster"
 	"github.com/curiocloud/hoptrace/internal/lab/runner"
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 )
 
 const (

@@ -1,4 +1,4 @@
-// Command mutation removes each premise of internal/proof, and each other evidence condition, in turn, and prints the tests that notice as a
+// Command mutation removes each premise of internal/verdict/proof, and each other evidence condition, in turn, and prints the tests that notice as a
 // Markdown table. It changes no file: the compiler reads the mutated source through "go test -overlay". Run it from
 // the root of the repository. Arguments select conditions by name.
 package main
@@ -21,7 +21,7 @@ import (
 
 // stages are the arguments of "go test", the quickest first. A mutation goes on to the next only if it survives.
 var stages = [][]string{
-	{"./internal/fact", "./internal/proof", "./internal/verdict", "./internal/evidence"},
+	{"./internal/verdict/fact", "./internal/verdict/proof", "./internal/verdict", "./internal/verdict/evidence"},
 	{"./mark", "./agent", "./internal/collector/tracer"},
 	{"-run=TestRegressions", "./internal/lab/simulation"},
 	{"-run=TestRandomSchedules", "./internal/lab/simulation"},

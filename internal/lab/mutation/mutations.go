@@ -10,8 +10,8 @@ type mutation struct {
 }
 
 const (
-	checkPath    = "internal/fact/check.go"
-	premisesPath = "internal/proof/packetpremises.go"
+	checkPath    = "internal/verdict/fact/check.go"
+	premisesPath = "internal/verdict/proof/packetpremises.go"
 	samplerPath  = "agent/sampler.go"
 )
 
@@ -21,11 +21,11 @@ func replace(condition, description, path, original, replacement string) mutatio
 
 // sourceMutations remove the conditions that are no premise of their own: those that make a fact true.
 var sourceMutations = []mutation{
-	replace("armed", "a receiver counts as armed before its rule was live", "internal/fact/set.go",
+	replace("armed", "a receiver counts as armed before its rule was live", "internal/verdict/fact/set.go",
 		"Valid: Interval{before.End, Always.End}", "Valid: Always"),
 	replace("same epoch", "the arming of one epoch and the watermark of another prove silence", checkPath,
 		"if fact.Epoch == e && fact.Valid.Contains(interval) {", "if fact.Valid.Contains(interval) {"),
-	replace("watermark", "a watermark passes while some of its records are outstanding", "internal/evidence/epoch.go",
+	replace("watermark", "a watermark passes while some of its records are outstanding", "internal/verdict/evidence/epoch.go",
 		"if waiting.GetRecordCount() > accountedCount {", "if waiting.GetRecordCount() > accountedCount && false {"),
 	replace("watermark", "a gap is ignored", checkPath, "if gap.Epoch == e && ", "if false && "),
 	replace("queue drain", "a watermark is issued over packets that wait in the datapath", "agent/watermark.go",
@@ -39,22 +39,22 @@ var sourceMutations = []mutation{
 	replace("grant accounting", "an agent accepts a grant of another epoch", samplerPath, "if request.GetGrantEpoch() == t.epoch {", "if true {"),
 	replace("grant accounting", "a grant that is delivered twice counts twice", samplerPath,
 		"grant.GetFirst() >= nextID &&", "(grant.GetFirst() >= nextID || true) &&"),
-	replace("grant accounting", "granted IDs count as unused without a watermark", "internal/proof/analysis.go",
+	replace("grant accounting", "granted IDs count as unused without a watermark", "internal/verdict/proof/analysis.go",
 		"case !fact.IsClosed(sampler.GetState()) && !epoch.GetIsComplete():", "case false:"),
-	replace("grant accounting", "a marked packet without any record counts as unused", "internal/proof/analysis.go",
+	replace("grant accounting", "a marked packet without any record counts as unused", "internal/verdict/proof/analysis.go",
 		"used.add(packetID)", "a.UnusedCounts[grantIndex]++"),
-	replace("grant accounting", "an ended epoch counts as complete before its records are held", "internal/evidence/epoch.go",
+	replace("grant accounting", "an ended epoch counts as complete before its records are held", "internal/verdict/evidence/epoch.go",
 		"&& e.held.countPrefix() == count && len(e.held) == int(min(count, 1))", "|| count > 0"),
 	replace("grant accounting", "an ended epoch counts as complete after a gap", "agent/recovery.go",
 		"ended.log.records.isRecoverable()", "true"),
 	replace("intact mark", "a list of corrupt marks proves their absence before it began", checkPath,
 		"case e.covers(CorruptionListed, interval):", "case true:"),
-	replace("intact mark", "a counter proves the loss of packets that were sent before it was live", "internal/evidence/requestedcounters.go",
+	replace("intact mark", "a counter proves the loss of packets that were sent before it was live", "internal/verdict/evidence/requestedcounters.go",
 		"receiver.clock.Latest(value.GetArmedSince()) <= from", "from != 0"),
-	replace("intact mark", "a mark counts as lost although an equal packet arrived", "internal/evidence/linkfingerprints.go",
+	replace("intact mark", "a mark counts as lost although an equal packet arrived", "internal/verdict/evidence/linkfingerprints.go",
 		"case query.getMaxCount() > 0:", "case false:"),
-	replace("intact mark", "a ring proves the absence of packets from before it began", "internal/evidence/linkfingerprints.go",
+	replace("intact mark", "a ring proves the absence of packets from before it began", "internal/verdict/evidence/linkfingerprints.go",
 		"case query.isComplete(query.message.GetStart()):", "default:"),
-	replace("intact mark", "a link is named although it loses only marked packets", "internal/evidence/markcheck.go",
+	replace("intact mark", "a link is named although it loses only marked packets", "internal/verdict/evidence/markcheck.go",
 		"s.doubtFinalLoss(link)", "_ = link"),
 }

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 )
 
-const claimsPath = "internal/proof/claims.go"
+const claimsPath = "internal/verdict/proof/claims.go"
 
 // assumeSource defines assume, which makes a premise hold. It still runs the check, on whose state later ones depend.
 const assumeSource = `

@@ -14,7 +14,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
-	_ "github.com/curiocloud/hoptrace/internal/propertyseed"
+	_ "github.com/curiocloud/hoptrace/internal/testutil/propertyseed"
 )
 
 func drawTuple(t *rapid.T, addressSize int, protocol flow.Protocol) flow.Tuple {

@@ -16,7 +16,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
 	"github.com/curiocloud/hoptrace/internal/lab/switchhost"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
-	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

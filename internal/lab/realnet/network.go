@@ -23,7 +23,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/ovshost"
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
 	"github.com/curiocloud/hoptrace/internal/lab/switchhost"
-	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
 )
 
 const (

@@ -10,12 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/lab/cluster"
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
 	"github.com/curiocloud/hoptrace/internal/lab/topology"
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 )
 
 // injectedFault is what an operator needs to list and clear a fault.

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/apitest"
-	"github.com/curiocloud/hoptrace/internal/client"
+	"github.com/curiocloud/hoptrace/internal/cli/client"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
-	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/internal/testutil/apitest"
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 )
 
 func TestSlowFinalReadIsNoLostTrace(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/curiocloud/hoptrace/internal/client"
+	"github.com/curiocloud/hoptrace/internal/cli/client"
 	"github.com/curiocloud/hoptrace/internal/lab/cluster"
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
 	"github.com/curiocloud/hoptrace/internal/lab/history"

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/explain"
 	"github.com/curiocloud/hoptrace/internal/lab/checker"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 )
 
 const (

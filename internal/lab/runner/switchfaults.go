@@ -7,7 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/curiocloud/hoptrace/internal/client"
+	"github.com/curiocloud/hoptrace/internal/cli/client"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/switchhost"
 	"github.com/curiocloud/hoptrace/internal/lab/topology"

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
-	"github.com/curiocloud/hoptrace/internal/timequeue"
+	"github.com/curiocloud/hoptrace/internal/util/timequeue"
 )
 
 // virtualClock is lab time. It advances only between callbacks.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/collector/engine"
 	"github.com/curiocloud/hoptrace/internal/lab/draw"
-	"github.com/curiocloud/hoptrace/internal/timequeue"
+	"github.com/curiocloud/hoptrace/internal/util/timequeue"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
-	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/internal/testutil/expectedfailure"
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 )
 
 const forwardTraceLine = "trace tag=1 submit_time=8s packet_cap=300 marks_per_second=30 window=1m deadline=5m\n"

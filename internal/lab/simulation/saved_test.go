@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
-	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/internal/testutil/expectedfailure"
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 )
 
 const untrueReasonBug = "several faults at once give an untrue reason"

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/curiocloud/hoptrace/internal/testrequire"
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 )
 
 const deniedScript = `# The second hop denies the flow.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/expectedfailure"
-	"github.com/curiocloud/hoptrace/internal/fact"
+	"github.com/curiocloud/hoptrace/internal/testutil/expectedfailure"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

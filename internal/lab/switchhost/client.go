@@ -15,9 +15,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/contexttime"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
-	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
+	"github.com/curiocloud/hoptrace/internal/util/contexttime"
 )
 
 const (

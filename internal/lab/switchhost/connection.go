@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/agent"
-	"github.com/curiocloud/hoptrace/internal/contexttime"
-	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
+	"github.com/curiocloud/hoptrace/internal/util/contexttime"
 )
 
 const (

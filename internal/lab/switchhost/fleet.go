@@ -17,7 +17,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent/recordfile"
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
-	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
-	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
 )
 
 // The operations of the control API. Each is a POST with a JSON body and a JSON reply.

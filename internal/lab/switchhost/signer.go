@@ -1,7 +1,7 @@
 package switchhost
 
 import (
-	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

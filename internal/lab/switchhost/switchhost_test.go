@@ -24,7 +24,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
-	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

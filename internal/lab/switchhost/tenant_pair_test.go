@@ -10,7 +10,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
-	"github.com/curiocloud/hoptrace/internal/pki"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 

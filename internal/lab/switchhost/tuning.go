@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/curiocloud/hoptrace/internal/processors"
+	"github.com/curiocloud/hoptrace/internal/util/processors"
 )
 
 // The cost of a process with many switches is mostly cache misses, TLB misses and thread wake-ups. See journal/lab-cpu.md.

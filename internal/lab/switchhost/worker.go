@@ -9,7 +9,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
-	"github.com/curiocloud/hoptrace/internal/timequeue"
+	"github.com/curiocloud/hoptrace/internal/util/timequeue"
 )
 
 const (

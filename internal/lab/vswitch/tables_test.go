@@ -16,7 +16,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
-	_ "github.com/curiocloud/hoptrace/internal/propertyseed"
+	_ "github.com/curiocloud/hoptrace/internal/testutil/propertyseed"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )

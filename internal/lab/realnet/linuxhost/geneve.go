@@ -8,8 +8,8 @@ import (
 	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
 
+	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
-	"github.com/curiocloud/hoptrace/internal/linux/bpf"
 )
 
 // Not every kernel has a Geneve driver, so a host uses its VXLAN driver on Geneve's port, and three tc programs translate

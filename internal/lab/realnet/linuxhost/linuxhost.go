@@ -15,9 +15,9 @@ import (
 	"github.com/cilium/ebpf/features"
 	"github.com/cilium/ebpf/link"
 
+	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
-	"github.com/curiocloud/hoptrace/internal/linux/bpf"
 )
 
 const (

@@ -21,7 +21,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/cli"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/qemu"
-	"github.com/curiocloud/hoptrace/internal/slowtest"
+	"github.com/curiocloud/hoptrace/internal/testutil/slowtest"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )

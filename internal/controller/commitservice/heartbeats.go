@@ -1,0 +1,173 @@
+package commitservice
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/controller/ownership"
+	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
+	"github.com/curiocloud/hoptrace/internal/util/contexttime"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	// heartbeatTimeout bounds the attempts at one heartbeat, so that its wall time and its collectors stay current.
+	heartbeatTimeout = 3 * time.Second
+	// The list of outages accompanies every outageTickCount-th tick.
+	outageTickCount = 2
+)
+
+// sendHeartbeats runs until s.ctx ends.
+func (s *Service) sendHeartbeats() {
+	const interval = ownership.HeartbeatInterval
+	// A pause of at least half the interval follows each write, so that heartbeats never come in a burst after an outage.
+	for isRunning := true; isRunning; isRunning = contexttime.Sleep(s.ctx, time.Until(kv.AlignTime(time.Now().Add(interval*3/2), interval))) {
+		heartbeat, expiredRunIDs := s.buildHeartbeat()
+		ctx, cancel := context.WithTimeout(s.ctx, heartbeatTimeout)
+		err := s.config.Store.PutHeartbeat(ctx, heartbeat, expiredRunIDs)
+		if cancel(); err != nil && s.ctx.Err() == nil {
+			s.config.Logger.Debug("heartbeat failed", "error", err)
+		}
+		s.mutex.Lock()
+		s.heartbeatError = err
+		s.mutex.Unlock()
+	}
+}
+
+func (s *Service) buildHeartbeat() (heartbeat *pb.ControllerHeartbeat, expiredRunIDs []uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	heartbeat = &pb.ControllerHeartbeat{
+		RunId: s.runID, Sequence: s.membership.GetOwnSequence() + 1, Name: s.config.Name, Address: s.config.Address,
+		WallTime: s.config.GetWallTime().UnixNano(), ServedDuration: new(int64(s.availability.GetServedDuration(s.now()))),
+	}
+	// A collector may have several sessions, of which the newest counts.
+	statuses := map[string]*pb.CollectorStatus{}
+	for _, session := range s.sessions {
+		if session.status != nil && session.unansweredCount < ownership.MaxUnansweredTickCount {
+			statuses[session.name] = session.status
+		}
+	}
+	heartbeat.Collectors = slices.Collect(maps.Values(statuses))
+	return heartbeat, s.membership.TakeExpiredRuns()
+}
+
+func (s *Service) handleHeartbeat(heartbeat *pb.ControllerHeartbeat, isFromListing bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.membership.AddHeartbeat(heartbeat) {
+		return
+	}
+	if name := heartbeat.GetName(); name != s.config.Name && isFromListing {
+		s.clock.ExpectPeer(name)
+	} else if name != s.config.Name {
+		s.clock.AddReading(name, s.now(), time.Unix(0, heartbeat.GetWallTime()))
+	}
+	if isFromListing {
+		s.availability.AddStoredHeartbeat(heartbeat, s.now()-max(0, s.config.GetWallTime().Sub(time.Unix(0, heartbeat.GetWallTime()))))
+		return
+	}
+	var memberNames []string
+	if s.config.ListMemberNames != nil {
+		memberNames = s.config.ListMemberNames()
+	}
+	s.clock.RetainPeers(s.now(), memberNames)
+	if s.updateCollectorsLocked(); heartbeat.GetRunId() == s.runID {
+		s.availability.AddOwnHeartbeat(s.now(), len(s.collectors) > 0)
+	} else {
+		s.availability.AddPeerHeartbeat(heartbeat)
+	}
+	hasJustSettled := !s.isClockSettled && s.settleClockLocked()
+	if hasJustSettled || (s.isClockSettled && heartbeat.GetRunId() == s.runID) {
+		s.sendTicksLocked()
+	}
+}
+
+// settleClockLocked reports whether the cluster's time is known, and if so computes the ages again.
+func (s *Service) settleClockLocked() bool {
+	_, isSettled := s.clock.GetTime(s.now(), s.config.GetWallTime())
+	if sequence := s.membership.GetOwnSequence(); sequence == 0 || (!isSettled && sequence < maxClockWaitCount) {
+		return false
+	}
+	for _, trace := range s.traces {
+		trace.SubmitTime = s.computeSubmitTimeLocked(trace.stored.Plan)
+	}
+	s.isClockSettled = true
+	close(s.clockSettled)
+	return true
+}
+
+func (s *Service) updateCollectorsLocked() {
+	s.collectors = s.membership.ListCollectors()
+	if slices.EqualFunc(s.collectors, s.liveNames, func(collector *pb.CollectorStatus, name string) bool { return collector.GetName() == name }) {
+		return
+	}
+	s.liveNames = nil
+	for _, collector := range s.collectors {
+		s.liveNames = append(s.liveNames, collector.GetName())
+	}
+	s.table = ownership.NewTable(s.liveNames)
+	s.config.Logger.Info("live collectors changed", "names", s.liveNames)
+	for _, session := range s.sessions {
+		if session.subscription != nil && session.subscription.SetLiveNames(s.liveNames) {
+			s.noteAllTracesLocked(session)
+		}
+	}
+}
+
+func (s *Service) noteAllTracesLocked(session *session) {
+	for tag, trace := range s.traces {
+		session.subscription.NoteRanking(tag, &trace.Trace)
+	}
+	session.wakeWriter()
+}
+
+func (s *Service) sendTicksLocked() {
+	addresses := s.membership.GetControllerAddresses()
+	controllerNames := slices.Sorted(maps.Keys(addresses))
+	var outages *pb.OutageList
+	if s.membership.GetOwnSequence()%outageTickCount == 0 {
+		outages = s.refreshOutagesLocked()
+	}
+	for _, session := range s.sessions {
+		index := slices.Index(s.liveNames, session.name)
+		isPreferred := index >= 0 && len(controllerNames) > 0 && controllerNames[index%len(controllerNames)] == s.config.Name &&
+			session.unansweredCount < ownership.MaxUnansweredTickCount
+		session.unansweredCount++
+		message := session.getMessageLocked()
+		message.Tick = &pb.Tick{ControllerAddresses: addresses, IsPreferred: isPreferred}
+		if session.subscription != nil {
+			message.Outages = cmp.Or(outages, message.Outages)
+		}
+	}
+}
+
+// ListCollectors returns the live collectors, ordered by name. The caller must not modify them.
+func (s *Service) ListCollectors() []*pb.CollectorStatus {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.collectors
+}
+
+// GetHeartbeatError returns why the latest heartbeat was not stored, or nil. ListCollectors is current only without an error.
+func (s *Service) GetHeartbeatError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.heartbeatError
+}
+
+// ListDrivers returns the collectors that may drive the trace with tag, the owner first. The caller must not modify them.
+func (s *Service) ListDrivers(tag mark.Tag) (drivers []*pb.CollectorStatus) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, name := range s.table.GetDrivers(tag) {
+		if index := slices.Index(s.liveNames, name); index >= 0 {
+			drivers = append(drivers, s.collectors[index])
+		}
+	}
+	return drivers
+}

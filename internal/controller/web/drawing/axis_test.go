@@ -1,0 +1,21 @@
+package drawing
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+func TestGridAxisGivesTheWholePeriodOfAColumn(t *testing.T) {
+	start := time.Date(2027, 1, 8, 2, 0, 0, 0, time.UTC)
+	ticks := sortByTime([]int{0, 1, 2, 3}, &explain.Timeline{Periods: []explain.Period{
+		{Start: start, End: start.Add(3 * time.Second), PacketIDs: []*pb.Range{{Count: 3}}},
+		{Start: start.Add(3 * time.Second), End: start.Add(3500 * time.Millisecond), PacketIDs: []*pb.Range{{First: 3, Count: 1}}},
+	}})
+	if expected := []string{"02:00:00–02:00:03", "02:00:03"}; !slices.Equal(slices.Compact(ticks), expected) {
+		t.Errorf("ticks = %q, expected %q", ticks, expected)
+	}
+}

@@ -1,0 +1,50 @@
+package drawing
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
+)
+
+const (
+	// timelineHeight is the height of a period that lost all its packets. minBarHeight keeps any loss visible.
+	timelineHeight, minBarHeight = 40, 6
+	axisTickCount                = 5
+)
+
+// Timeline is a bar for each period, as high as its share of lost packets. Its unit of width is one millisecond.
+type Timeline struct {
+	Width, Height int64
+	Bars          []Bar
+	// Ticks are clock times at equal distances, from the start to the end.
+	Ticks []string
+}
+
+// Bar is one period of a Timeline.
+type Bar struct {
+	Tone          explain.Tone
+	Path, Tooltip string
+}
+
+// NewTimeline returns nil if path has no timeline, or none with loss.
+func NewTimeline(path explain.Path) *Timeline {
+	if path.Timeline == nil || len(path.Timeline.Losses) == 0 {
+		return nil
+	}
+	periods := path.Timeline.Periods
+	start, end := periods[0].Start, periods[len(periods)-1].End
+	timeline := &Timeline{Width: max(1, end.Sub(start).Milliseconds()), Height: timelineHeight}
+	for _, period := range periods {
+		height := 2
+		if period.LossRate > 0 || period.Tone == explain.ToneLoss || period.Tone == explain.ToneUnproven {
+			height = minBarHeight + int(period.LossRate*(timelineHeight-minBarHeight))
+		}
+		left, width := period.Start.Sub(start).Milliseconds(), max(1, period.End.Sub(period.Start).Milliseconds()*9/10)
+		timeline.Bars = append(timeline.Bars, Bar{period.Tone, fmt.Sprintf("M%d %dh%dv-%dH%dz", left, timelineHeight, width, height, left), period.Text})
+	}
+	for index := range axisTickCount {
+		timeline.Ticks = append(timeline.Ticks, explain.FormatClock(start.Add(end.Sub(start)/(axisTickCount-1)*time.Duration(index))))
+	}
+	return timeline
+}

@@ -1,0 +1,202 @@
+package linux_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/link"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
+	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const iperfPort = 5201
+
+// The modes of BenchmarkPath. With unarmedMode the agents have --arm-ahead=false, and with otherFlowMode they
+// trace another flow between the same guests.
+const (
+	offMode       = "off"
+	emptyMode     = "empty"
+	idleMode      = "idle"
+	unarmedMode   = "idle-unarmed"
+	otherFlowMode = "other-flow"
+	tracingMode   = "tracing"
+)
+
+// cost is one measurement of the path from guest to guest, by unit.
+type cost map[string]float64
+
+// BenchmarkPath measures two hosts in each mode. An iteration is one round of all modes; use -benchtime=15x. Each figure
+// is the median of the rounds, and the percentage that of the change from offMode in the same round. The programs of both
+// hosts run on one kernel and also see the guest's transmission, so a packet passes 16 tracepoint programs where two
+// machines would run 6.
+func BenchmarkPath(b *testing.B) {
+	requireLinuxHost(b, "iperf3", "ping")
+	hosts := startPair(b)
+	_, err := hosts[1].guest.StartLogged(os.DevNull, nil, "iperf3", "--server", "--port", fmt.Sprint(iperfPort))
+	requireSuccess(b, err)
+	client, server, tuple := connectGuests(b, hosts, flow.UDP)
+	clientSocket, serverSocket, payload := detachSocket(b, client), detachSocket(b, server), make([]byte, 64)
+	// The whole path runs in the sender's system call, so the packet has arrived when that returns.
+	sendPacket := func() {
+		_, writeError := unix.Write(clientSocket, payload)
+		if _, err := unix.Read(serverSocket, payload); err != nil || writeError != nil {
+			b.Fatal(writeError, err)
+		}
+	}
+	modes, costs := []string{offMode, emptyMode, idleMode, unarmedMode, otherFlowMode, tracingMode}, map[string][]cost{}
+	for b.Loop() {
+		for _, mode := range modes {
+			stop := startMode(b, hosts, mode, tuple)
+			costs[mode] = append(costs[mode], measureCost(b, hosts[0], sendPacket))
+			stop()
+		}
+	}
+	for _, mode := range modes {
+		line := mode
+		for _, unit := range slices.Sorted(maps.Keys(costs[mode][0])) {
+			var values, changes []float64
+			for round, measured := range costs[mode] {
+				values, changes = append(values, measured[unit]), append(changes, 100*(measured[unit]/costs[offMode][round][unit]-1))
+			}
+			slices.Sort(values)
+			slices.Sort(changes)
+			line += fmt.Sprintf("; %.2f (%.2f to %.2f) %s, %+.1f%%", values[len(values)/2], values[0], values[len(values)-1], unit, changes[len(changes)/2])
+		}
+		b.Log(line)
+	}
+}
+
+// detachSocket replaces connection by a blocking socket, whose packets do not wake Go's poller.
+func detachSocket(b *testing.B, connection net.Conn) (descriptor int) {
+	socket, err := connection.(*net.UDPConn).SyscallConn()
+	requireSuccess(b, err)
+	requireSuccess(b, socket.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) }))
+	requireSuccess(b, err, connection.Close(), unix.SetNonblock(descriptor, false))
+	b.Cleanup(func() { _ = unix.Close(descriptor) })
+	return descriptor
+}
+
+// startMode returns the function that ends the mode.
+func startMode(b *testing.B, hosts [2]*pairedHost, mode string, tuple flow.Tuple) (stop func()) {
+	var stops []func() error
+	for _, h := range hosts {
+		switch mode {
+		case offMode:
+		case emptyMode:
+			stops = append(stops, attachEmptyPrograms(b, h)...)
+		default:
+			h.startAgent(b, "--nftables=false", fmt.Sprint("--arm-ahead=", mode != unarmedMode))
+			stops = append(stops, func() error { return h.agent.SendSignal(syscall.SIGTERM) }, h.agent.Wait)
+			if c := connectCollector(b, h.Dial); mode == unarmedMode {
+				requireSuccess(b, c.connection.Send(&pb.CollectorMessage{Releases: []*pb.Release{{Tag: c.tag}}}))
+			}
+		}
+	}
+	other := tuple.Selector()
+	other.SourcePort = 0
+	switch mode {
+	case unarmedMode:
+		// The agents detach their tracepoints within 3 s of the release.
+		time.Sleep(3500 * time.Millisecond)
+	case otherFlowMode:
+		other.Protocol, other.DestinationPort = flow.ICMP, 0
+		openBenchmarkSamplers(b, hosts[0], other)
+		_, err := hosts[0].guest.Run(nil, "ping", "-c", "1", guestAddresses[1].String())
+		requireSuccess(b, err)
+	case tracingMode:
+		other.Protocol, other.DestinationPort = flow.TCP, iperfPort
+		openBenchmarkSamplers(b, hosts[0], tuple.Selector(), other)
+	}
+	return func() {
+		for _, stop := range stops {
+			requireSuccess(b, stop())
+		}
+	}
+}
+
+// openBenchmarkSamplers traces each of selectors at the default rate.
+func openBenchmarkSamplers(b *testing.B, h *pairedHost, selectors ...flow.Selector) {
+	for index, selector := range selectors {
+		c := connectCollector(b, h.Dial)
+		c.tag += uint64(index)
+		c.subscribe()
+		if c.openSampler(selector, uint32(mark.MaxPacketID), 10); c.getSampler().GetState() != pb.SamplerState_sampler_open {
+			b.Fatalf("the sampler is {%v}", c.getSampler())
+		}
+	}
+}
+
+func attachEmptyPrograms(b *testing.B, h *pairedHost) (closers []func() error) {
+	load := func(spec ebpf.ProgramSpec, result int32) *ebpf.Program {
+		program, err := bpf.LoadProgram(spec, func(builder *bpf.Builder) { builder.Return(result) })
+		requireSuccess(b, err)
+		closers = append(closers, program.Close)
+		return program
+	}
+	for _, tracepoint := range []string{"kfree_skb", "net_dev_start_xmit", "net_dev_xmit"} {
+		attached, err := link.AttachTracing(link.TracingOptions{Program: load(ebpf.ProgramSpec{Type: ebpf.Tracing, AttachType: ebpf.AttachTraceRawTp, AttachTo: tracepoint}, 0)})
+		requireSuccess(b, err)
+		closers = append(closers, attached.Close)
+	}
+	classifier := load(ebpf.ProgramSpec{Type: ebpf.SchedCLS}, bpf.Continue)
+	for name, directions := range map[string][]bpf.Direction{"tap0": {bpf.Ingress, bpf.Egress}, "eth0": {bpf.Ingress, bpf.Egress}, linuxhost.TunnelInterface: {bpf.Egress}} {
+		for _, direction := range directions {
+			requireSuccess(b, h.Do(func() error {
+				device, err := netlink.LinkByName(name)
+				if err != nil {
+					return err
+				}
+				attached, err := bpf.Attach(classifier, device.Attrs().Index, direction)
+				closers = append(closers, attached.Close)
+				return err
+			}))
+		}
+	}
+	return closers
+}
+
+func measureCost(b *testing.B, sender *pairedHost, sendPacket func()) cost {
+	const warmUpCount, packetCount = 5000, 50000
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for range warmUpCount {
+		sendPacket()
+	}
+	delays, start := make([]time.Duration, packetCount), time.Now()
+	var elapsed time.Duration
+	for index := range delays {
+		sendPacket()
+		delays[index] = time.Since(start) - elapsed
+		elapsed += delays[index]
+	}
+	slices.Sort(delays)
+
+	output, err := sender.guest.Run(nil, "iperf3", "--client", guestAddresses[1].String(), "--port", fmt.Sprint(iperfPort), "--time", "1", "--json")
+	var report struct {
+		End struct {
+			Received struct {
+				BitsPerSecond float64 `json:"bits_per_second"`
+			} `json:"sum_received"`
+		}
+	}
+	requireSuccess(b, err, json.Unmarshal([]byte(output), &report))
+	return cost{
+		"Gbit/s": report.End.Received.BitsPerSecond / 1e9, "kpackets/s": packetCount / elapsed.Seconds() / 1e3,
+		"p50-µs": float64(delays[packetCount/2]) / 1e3, "p99-µs": float64(delays[packetCount*99/100]) / 1e3,
+	}
+}

@@ -1,0 +1,98 @@
+package linux
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/internal/datapath/agentprocess/pathmtu"
+	"github.com/curiocloud/hoptrace/internal/datapath/linux/hooks"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// heldSend is a send whose record waits for a check of its path or of its port's name, or for an earlier one of its trace.
+// If the MTU has fallen, the mark may have caused the packet's loss, and its record would blame the link.
+type heldSend struct {
+	logged      agent.Visit
+	arrivalTime time.Duration
+	packet      agent.Packet
+	peer        string
+	link        pb.Link
+	// portIndex is 0 for a send to a tunnel.
+	portIndex   uint32
+	peerAddress netip.Addr
+	sentMark    [mark.Size]byte
+	// copiedVisit is set for one of several copies. Its record must not be taken for the only one, so it follows the drops.
+	copiedVisit *visit
+}
+
+// confirmSend also gives a send to a port the port's present name.
+func (d *datapath) confirmSend(send *heldSend) pathmtu.SendState {
+	switch {
+	case send.portIndex != 0:
+		if d.isPortNamePending(send.portIndex, send.packet.Time) {
+			return pathmtu.SendPending
+		}
+		send.peer = d.getPortName(send.portIndex, send.peer)
+	case send.copiedVisit != nil && !send.copiedVisit.isRecorded:
+		return pathmtu.SendPending
+	case send.copiedVisit != nil && !send.copiedVisit.areCopiesRecorded:
+		return pathmtu.SendUncertain
+	case send.link == pb.Link_geneve && send.sentMark != [mark.Size]byte{}:
+		return d.paths.ConfirmSend(send.peerAddress, send.packet.Size, send.packet.Time)
+	}
+	return pathmtu.SendConfirmed
+}
+
+// addSend records event, a send of v, or leaves it to releaseSends. The caller holds visitMutex.
+func (d *datapath) addSend(v *visit, event *hooks.Event, packet *agent.Packet, peer string, link pb.Link) {
+	send := heldSend{logged: v.logged, arrivalTime: v.packet.Time, packet: *packet, peer: peer, link: link, peerAddress: event.Peer.Get(), sentMark: event.SentMark}
+	// Without OVN, only the operator's flows know why Open vSwitch chose a peer.
+	send.packet.MayBeFlooded = !d.config.usesOVN && d.view.Load().hasOVSTunnel
+	if send.packet.IsFlooded = v.isFlooded; event.Link == 0 {
+		send.portIndex = event.InterfaceIndex
+	} else if d.config.usesOVN {
+		if v.noteOVNCopy(d.view.Load(), event); v.hasOVNCopies {
+			send.copiedVisit = v
+		}
+	}
+	followsHeldSend := len(d.heldSends[v.tag]) > 0 && (link == pb.Link_geneve || d.config.usesOVN)
+	if v.logged.IsLogged() && (followsHeldSend || d.confirmSend(&send) != pathmtu.SendConfirmed) {
+		d.heldSends[v.tag] = append(d.heldSends[v.tag], send)
+	} else {
+		d.recordSend(&send)
+	}
+}
+
+func (d *datapath) recordSend(send *heldSend) {
+	if send.portIndex != 0 {
+		d.tracer.LeaveToPort(send.logged, send.peer, send.link, &send.packet)
+	} else {
+		d.tracer.LeaveToTunnel(send.logged, send.peer, send.link, send.sentMark[:], &send.packet)
+	}
+}
+
+// releaseSends gives each send that no longer waits its record or a gap, and returns the earliest arrival among the
+// remaining sends of each trace. The caller holds visitMutex.
+func (d *datapath) releaseSends() map[mark.Tag]time.Duration {
+	earliestArrivals := map[mark.Tag]time.Duration{}
+	for tag, sends := range d.heldSends {
+		remaining := sends[:0]
+		for _, send := range sends {
+			switch state := d.confirmSend(&send); {
+			case state == pathmtu.SendPending || len(remaining) > 0:
+				remaining, earliestArrivals[tag] = append(remaining, send), min(cmp.Or(earliestArrivals[tag], send.arrivalTime), send.arrivalTime)
+			case state == pathmtu.SendUncertain:
+				d.declareUnproven(send.logged, send.arrivalTime)
+			default:
+				d.recordSend(&send)
+			}
+		}
+		if d.heldSends[tag] = remaining; len(remaining) == 0 {
+			delete(d.heldSends, tag)
+		}
+	}
+	return earliestArrivals
+}

@@ -1,0 +1,122 @@
+package hooks
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/cilium/ebpf/asm"
+
+	"github.com/curiocloud/hoptrace/internal/datapath/agentprocess/pathmtu"
+	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
+)
+
+// Path is what the programs may send to a peer.
+type Path = pathmtu.Path
+
+// peer is a Path in the kernel, with the sizes of the UDP payload.
+type peer struct {
+	MaxMarkedSize, MeasuredMTU uint32
+	// These are the earliest times of the next events LargeOnPath and MarkedOnPath.
+	LargeEventTime, MarkedEventTime uint64
+	// IsMultipath is 1 if the route depends on the UDP source port.
+	IsMultipath uint64
+}
+
+const (
+	// largePacketSize is less than that of any tenant's frame that, with tunnel headers and options, exceeds 1,280 bytes.
+	largePacketSize = 1280 - ipv6HeaderSize - udpHeaderSize - tunnelHeaderSize - maxOptionsSize
+	// These are the least times between two events LargeOnPath, and two MarkedOnPath, for one peer.
+	largeEventInterval, markedEventInterval = 10 * time.Second, time.Second
+)
+
+// peerTable mirrors tables.peers.
+type peerTable struct {
+	mutex       sync.Mutex // Guards the fields below, and writes to that table.
+	paths       map[netip.Addr]peer
+	isMultipath map[netip.Addr]bool
+}
+
+// SetMultipathPeers says, for the next call of SetPeers, which routes depend on the UDP source port.
+func (h *Hooks) SetMultipathPeers(isMultipath map[netip.Addr]bool) {
+	h.peers.mutex.Lock()
+	defer h.peers.mutex.Unlock()
+	h.peers.isMultipath = isMultipath
+}
+
+// SetPeers replaces the tunnel addresses with which marks are exchanged.
+func (h *Hooks) SetPeers(paths map[netip.Addr]Path) (err error) {
+	h.peers.mutex.Lock()
+	defer h.peers.mutex.Unlock()
+	for address := range h.peers.paths {
+		if _, found := paths[address]; !found {
+			delete(h.peers.paths, address)
+			err = errors.Join(err, h.tables.peers.Delete(Address(address.As16())))
+		}
+	}
+	for address, path := range paths {
+		if err := h.setPeerLocked(address, path); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// SetPeer adds or changes one peer.
+func (h *Hooks) SetPeer(address netip.Addr, path Path) error {
+	h.peers.mutex.Lock()
+	defer h.peers.mutex.Unlock()
+	return h.setPeerLocked(address, path)
+}
+
+func (h *Hooks) setPeerLocked(address netip.Addr, path Path) error {
+	headerSize := ipv6HeaderSize + udpHeaderSize
+	if address.Is4() {
+		headerSize = ipv4HeaderSize + udpHeaderSize
+	}
+	value := peer{MaxMarkedSize: uint32(max(0, path.MaxMarkedSize-headerSize)), MeasuredMTU: uint32(max(0, path.MeasuredMTU-headerSize))}
+	if h.peers.isMultipath[address] {
+		value.IsMultipath = 1
+	}
+	if previous, found := h.peers.paths[address]; found && previous == value {
+		return nil
+	}
+	if err := h.tables.peers.Put(Address(address.As16()), &value); err != nil {
+		return fmt.Errorf("add %s to the table of %d peers: %w", address, maxPeerCount, err)
+	}
+	h.peers.paths[address] = value
+	return nil
+}
+
+// reportPathUse reports the peer of a large or marked packet on a Geneve interface. A flow is older than its trace, so its
+// path is measured before its first mark.
+func (a assembler) reportPathUse() {
+	a.Block(func(end bpf.Label) {
+		isSmall, isUnmarked := bpf.SocketBuffer("Length").IsBelow(bpf.Constant(largePacketSize)), bpf.Not(a.isFollowed(a.getSocketMark()))
+		a.JumpIf(end, bpf.All(isSmall, isUnmarked))
+		address := bpf.DeclareZero[Address](a.Builder)
+		a.readTunnelKey(address, end)
+		found, now := bpf.Lookup[peer](a.Builder, a.tables.peers, address, end), a.Call(asm.FnKtimeGetCoarseNs)
+		reportUse := func(kind EventKind, isSkipped bpf.Condition, dueTime bpf.Memory, interval time.Duration) {
+			a.Block(func(skipped bpf.Label) {
+				a.JumpIf(skipped, isSkipped, now.IsBelow(dueTime))
+				a.Set(dueTime, now.Add(bpf.Constant(interval)))
+				event := bpf.DeclareZero[Event](a.Builder)
+				a.Copy(event.Field("Peer"), address)
+				// The event is repeated, so its loss needs no gap.
+				a.Set(event.Field("Kind"), bpf.Constant(kind))
+				a.Run(asm.FnRingbufOutput, bpf.Map(a.tables.events), event.Address(), bpf.Constant(event.Size()), bpf.Constant(0))
+			})
+		}
+		reportUse(LargeOnPath, isSmall, found.Field("LargeEventTime"), largeEventInterval)
+		reportUse(MarkedOnPath, isUnmarked, found.Field("MarkedEventTime"), markedEventInterval)
+	})
+}
+
+// canCarryMark reports whether a mark leaves the fate of a packet to found unchanged. size is that of its UDP payload.
+func canCarryMark(found bpf.Memory, size bpf.Value) bpf.Condition {
+	markedSize, measuredMTU := size.Plus(markOptionSize), found.Field("MeasuredMTU")
+	return bpf.All(bpf.Not(markedSize.IsAbove(found.Field("MaxMarkedSize"))), bpf.Any(size.IsAbove(measuredMTU), bpf.Not(markedSize.IsAbove(measuredMTU))))
+}

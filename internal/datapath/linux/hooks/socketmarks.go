@@ -1,0 +1,61 @@
+package hooks
+
+import (
+	"math"
+	"sync/atomic"
+
+	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
+)
+
+// In skb->tc_index, tcIndexPrefix precedes the index of a slot. It tells that from the class that a tc filter stores there.
+// The qdisc gred reads the low bits.
+const (
+	tcIndexPrefix, tcIndexPrefixShift = 0x8000, 14
+	tcIndexSlotShift                  = 4
+	maxTCIndexSlotCount               = 1<<(tcIndexPrefixShift-tcIndexSlotShift) - 1
+)
+
+// UseTCIndex makes the programs leave skb->mark alone and keep the index of a slot in skb->tc_index, or undoes that. No
+// rule, route or flow can read that field. An upcall of Open vSwitch and a tc filter that accepts the packet erase it, and
+// that packet then has no further event, as do those in the switch during a change.
+func (h *Hooks) UseTCIndex(isUsed bool) {
+	mask, slotCount := uint64(0), uint64(h.socketMarkMask>>h.getSocketMarkShift())
+	if isUsed {
+		mask, slotCount = math.MaxUint64, min(slotCount, maxTCIndexSlotCount)
+	}
+	atomic.StoreUint64(&h.tables.shared.SlotCount, slotCount)
+	atomic.StoreUint64(&h.tables.shared.TCIndexMask, mask)
+}
+
+// selectSocketMark returns socketMark, or under UseTCIndex the value for which tcIndex stands. It needs no branch.
+func (a assembler) selectSocketMark(socketMark, tcIndex bpf.Memory) bpf.Value {
+	rest := tcIndex.Xor(bpf.Constant(tcIndexPrefix))
+	// The subtraction sets the high bits only if tcIndex has the prefix.
+	slotIndex := rest.Plus(-1 << tcIndexPrefixShift).ShiftRight(32).And(rest).ShiftRight(tcIndexSlotShift)
+	return slotIndex.ShiftLeft(a.getSocketMarkShift()).Xor(socketMark).And(a.getGlobal("TCIndexMask")).Xor(socketMark)
+}
+
+// getSocketMark is selectSocketMark for a tc program, and getTracedSocketMark for a tracepoint.
+func (a assembler) getSocketMark() bpf.Value {
+	return a.selectSocketMark(bpf.SocketBuffer("Mark"), bpf.SocketBuffer("TCIndex"))
+}
+
+func (a assembler) getTracedSocketMark() bpf.Value {
+	return a.selectSocketMark(getBufferField[uint32](a.kernel.socketMark), getBufferField[uint16](a.kernel.tcIndex))
+}
+
+// setSocketMark gives the packet of a tc program the bits of socketMark.
+func (a assembler) setSocketMark(socketMark bpf.Value) {
+	slotIndex := socketMark.ShiftRight(a.getSocketMarkShift())
+	a.IfElse(a.getGlobal("TCIndexMask").Is(0), func() { a.Set(bpf.SocketBuffer("Mark"), bpf.SocketBuffer("Mark").Or(socketMark)) }, func() {
+		// The slot may be from before a call of UseTCIndex.
+		a.If(slotIndex.IsBelow(bpf.Constant(maxTCIndexSlotCount+1)), func() {
+			a.Set(bpf.SocketBuffer("TCIndex"), slotIndex.ShiftLeft(tcIndexSlotShift).Or(bpf.Constant(tcIndexPrefix)))
+		})
+	})
+}
+
+// clearForeignSlot removes the slot of another network namespace from an arriving packet. The kernel does that only for skb->mark.
+func (a assembler) clearForeignSlot() {
+	a.If(bpf.All(a.getGlobal("TCIndexMask").IsNot(0), a.isFollowed(a.getSocketMark())), func() { a.Set(bpf.SocketBuffer("TCIndex"), bpf.Constant(0)) })
+}

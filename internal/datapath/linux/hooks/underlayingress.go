@@ -1,0 +1,94 @@
+package hooks
+
+import (
+	"net/netip"
+
+	"github.com/cilium/ebpf/asm"
+
+	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
+)
+
+// buildUnderlayIngress is the program for packets from other switches, before the kernel removes their tunnel header.
+// The mark's option stays in the header, where it keeps receive offload from merging the packet with its neighbours.
+func (a assembler) buildUnderlayIngress() {
+	a.clearForeignSlot()
+	a.Block(func(done bpf.Label) {
+		a.skipUntracedTunnelPacket(a.peekInPlace, done)
+		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
+		headerOffset, optionOffset := p.parseTunnel(event, "Source")
+		p.parseFrame(event)
+		a.countPackets(p, event, bpf.Context(), bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
+		a.setFingerprint(p, event)
+		a.If(optionOffset.IsNot(0), func() {
+			p.read(event.Field("Mark"), optionOffset.Plus(optionHeaderSize))
+			p.read(event.Field("FirstOption"), headerOffset.Plus(tunnelHeaderSize))
+			a.Set(event.Field("InterfaceIndex"), bpf.SocketBuffer("InterfaceIndex"))
+			a.setTime(event)
+			a.Block(func(corrupt bpf.Label) {
+				a.validateMark(event.Field("Mark"), corrupt)
+				a.followArrival(event)
+				a.Jump(done)
+			})
+			a.reportEvent(event, Arrived)
+		})
+		a.JumpIf(done, a.Call(asm.FnMapLookupElem, bpf.Map(a.tables.foreignAddresses), event.Field("OuterDestination").Address()).IsNot(0))
+		a.countFlow(event)
+		a.countOnTunnel(event)
+		a.requireScope(event, done)
+		a.appendFingerprint(event)
+	})
+	a.Return(bpf.Continue)
+}
+
+// followArrival reports a packet with a valid mark, and opens its slot. A probe ends here, because the datapath would
+// create connection state for it. It is no packet of the flow, so it is not counted.
+func (a assembler) followArrival(event bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		a.Block(func(unfollowed bpf.Label) {
+			a.If(isProbe(event.Field("Mark")), func() {
+				a.reportEvent(event, Unfollowed)
+				a.Return(bpf.Discard)
+			})
+			bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), unfollowed)
+			a.openSlot(event, a.findFreeSlot(event, unfollowed))
+			a.startFlowCounter(event)
+			a.countFlow(event)
+			a.reportEvent(event, Arrived)
+			a.Jump(end)
+		})
+		a.countFlow(event)
+		a.reportEvent(event, Unfollowed)
+	})
+}
+
+func isProbe(encoded bpf.Memory) bpf.Condition {
+	return bpf.As[encodedMark](encoded, 0).Field("Flags").Mask(probeFlag).IsNot(0)
+}
+
+// buildProbeFilter is the program that discards probes while no agent runs. The kernel would ignore the mark's option,
+// and give them to a guest.
+func (a assembler) buildProbeFilter() {
+	a.Block(func(done bpf.Label) {
+		a.skipTunnelPacketWithoutMark(a.peekInPlace, done, func(bpf.Memory, bpf.Memory) { a.Jump(done) })
+		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
+		_, optionOffset := p.parseTunnel(event, "Source")
+		a.JumpIf(done, optionOffset.Is(0))
+		p.read(event.Field("Mark"), optionOffset.Plus(optionHeaderSize))
+		a.JumpIf(done, bpf.Not(isProbe(event.Field("Mark"))))
+		a.validateMark(event.Field("Mark"), done)
+		a.Return(bpf.Discard)
+	})
+	a.Return(bpf.Continue)
+}
+
+// AddForeignAddress stops counting the unmarked tunnel packets to address, which is not the host's.
+func (h *Hooks) AddForeignAddress(address Address) error {
+	return h.tables.foreignAddresses.Put(address, uint32(1))
+}
+
+// RemoveForeignAddresses undoes AddForeignAddress for each address that isLocal.
+func (h *Hooks) RemoveForeignAddresses(isLocal map[netip.Addr]bool) {
+	for address := range isLocal {
+		_ = h.tables.foreignAddresses.Delete(Address(address.As16())) // Most were never added.
+	}
+}

@@ -1,0 +1,10 @@
+package archive_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/curiocloud/hoptrace/internal/testutil/slowtest"
+)
+
+func TestMain(m *testing.M) { os.Exit(slowtest.RunPackage(m)) }

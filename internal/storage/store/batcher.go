@@ -1,0 +1,258 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
+	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// The sizes and the pace of batches.
+const (
+	maxBatchBytes = 512 << 10
+	// batchInterval is the time between the batches of one process, and so the most that it adds to an acknowledgement.
+	// See journal/trace-log.md.
+	batchInterval   = 25 * time.Millisecond
+	batchBurstCount = 3
+	// maxPartialBatchCount is the most batches in flight when another that is not full starts.
+	maxPartialBatchCount = 2
+	// No batch starts while those in flight have maxInFlightBytes. More would only queue in etcd, ahead of every other
+	// request, until they are sent again for being slow.
+	maxInFlightBytes = maxBatchBytes
+	// backgroundWriteDelay is how long a write that no client waits for may wait for a batch of others.
+	backgroundWriteDelay = 200 * time.Millisecond
+	batchTimeout         = 10 * time.Second
+	idleDelay            = time.Hour
+)
+
+// priority orders the writes that wait. Under overload, acknowledged traces thus finish before new ones start.
+type priority int
+
+const (
+	// updatePriority is for grants and verdicts, and backgroundPriority for what follows a verdict.
+	updatePriority priority = iota
+	creationPriority
+	backgroundPriority
+	priorityCount
+)
+
+// guard is the condition of a creation that etcd checks, once for a batch.
+type guard struct {
+	// tagSpace is the value of layout.TagSpaceKey. It is empty for a write without a guard.
+	tagSpace string
+	// The value of layout.RemovedPositionKey must be less than removedLimit, unless that is empty.
+	removedLimit string
+}
+
+// write is one command of the log.
+type write struct {
+	// encoded is a pb.StoredBatch with that command. Their concatenation is a pb.StoredBatch too.
+	encoded  []byte
+	priority priority
+	guard    guard
+
+	ctx     context.Context
+	dueTime time.Time
+	// handleResult must not block. The command is in the log at or before revision, or its guard has failed by then. It is
+	// called at most once, on another goroutine, and perhaps not at all if ctx ends or the store is closed first.
+	handleResult func(revision int64, err error)
+}
+
+func newWrite(command *pb.StoredCommand, priority priority) (*write, error) {
+	encoded, err := proto.Marshal(&pb.StoredBatch{Commands: []*pb.StoredCommand{command}})
+	return &write{encoded: encoded, priority: priority}, err
+}
+
+// newEntryPut returns the key and the put of a new entry.
+func newEntryPut(encodedBatch []byte) (string, clientv3.Op) {
+	key := layout.LogPrefix + layout.EncodeUint64(rand.Uint64())
+	return key, clientv3.OpPut(key, string(layout.CompressBatch(encodedBatch)))
+}
+
+// batcher is a paced group commit. A proposal costs each member a disk synchronization and several wake-ups, whatever
+// its size, so under load a process starts one batch each interval. When idle it sends a write at once.
+type batcher struct {
+	store *Store
+	// changed wakes run when a batch may be due earlier than it has planned.
+	changed chan struct{}
+
+	mutex                                     sync.Mutex // Guards the fields below.
+	queues                                    [priorityCount][]*write
+	queuedBytes, inFlightCount, inFlightBytes int
+	// nextStartTime is when the next batch that is not full may start.
+	nextStartTime time.Time
+}
+
+// submit queues request and returns at once. It retries until ctx ends.
+func (b *batcher) submit(ctx context.Context, request *write, handleResult func(revision int64, err error)) {
+	request.ctx, request.dueTime, request.handleResult = ctx, time.Now(), handleResult
+	if request.priority == backgroundPriority {
+		request.dueTime = request.dueTime.Add(backgroundWriteDelay)
+	}
+	b.enqueue(request)
+}
+
+// commit is submit for a caller that waits for the result.
+func (b *batcher) commit(ctx context.Context, request *write) (revision int64, err error) {
+	type result struct {
+		revision int64
+		err      error
+	}
+	results := make(chan result, 1)
+	b.submit(ctx, request, func(revision int64, err error) { results <- result{revision, err} })
+	select {
+	case result := <-results:
+		return result.revision, result.err
+	case <-ctx.Done():
+		return 0, kv.WrapContextError(ctx)
+	case <-b.store.Closed():
+		return 0, kv.ErrClosed
+	}
+}
+
+func (b *batcher) enqueue(request *write) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.queues[request.priority], b.queuedBytes = append(b.queues[request.priority], request), b.queuedBytes+len(request.encoded)
+	if len(b.queues[request.priority]) == 1 || b.queuedBytes >= maxBatchBytes {
+		signal(b.changed)
+	}
+}
+
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// run starts batches until ctx ends.
+func (b *batcher) run(ctx context.Context) {
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	timer := time.NewTimer(idleDelay)
+	defer timer.Stop()
+	for {
+		batch, byteCount, delay := b.takeDueBatch(time.Now())
+		if len(batch) > 0 {
+			senders.Go(func() {
+				b.sendBatch(ctx, batch, byteCount)
+				b.mutex.Lock()
+				defer b.mutex.Unlock()
+				if b.inFlightCount, b.inFlightBytes = b.inFlightCount-1, b.inFlightBytes-byteCount; b.queuedBytes > 0 {
+					signal(b.changed)
+				}
+			})
+			continue
+		}
+		timer.Reset(delay)
+		select {
+		case <-b.changed:
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// takeDueBatch returns a batch to start at now, or else how long to wait unless something changes.
+func (b *batcher) takeDueBatch(now time.Time) (batch []*write, byteCount int, delay time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	isFull := b.queuedBytes >= maxBatchBytes
+	if b.inFlightBytes >= maxInFlightBytes || !isFull && b.inFlightCount >= maxPartialBatchCount {
+		return nil, 0, idleDelay
+	}
+	delay = idleDelay
+	for _, queue := range b.queues {
+		if len(queue) > 0 {
+			delay = min(delay, queue[0].dueTime.Sub(now))
+		}
+	}
+	if delay = max(delay, b.nextStartTime.Sub(now)); !isFull && delay > 0 {
+		return nil, 0, delay
+	}
+	if batch, byteCount = b.takeBatchLocked(); len(batch) > 0 {
+		b.inFlightCount, b.inFlightBytes = b.inFlightCount+1, b.inFlightBytes+byteCount
+		// nextStartTime may lag now by some intervals, which lets a short run of writes after a pause go at once.
+		tickTime := kv.AlignTime(now, batchInterval)
+		lag := min(max(tickTime.Sub(b.nextStartTime), 0), (batchBurstCount-1)*batchInterval).Round(batchInterval)
+		b.nextStartTime = tickTime.Add(batchInterval - lag)
+	}
+	return batch, byteCount, idleDelay
+}
+
+// takeBatchLocked also discards the writes whose callers have left. It returns nil only if the queues are then empty.
+func (b *batcher) takeBatchLocked() (batch []*write, byteCount int) {
+	for priority, queue := range b.queues {
+		takenCount := 0
+		for _, request := range queue {
+			if len(batch) > 0 && byteCount+len(request.encoded) > maxBatchBytes {
+				break
+			}
+			if takenCount, b.queuedBytes = takenCount+1, b.queuedBytes-len(request.encoded); request.ctx.Err() == nil {
+				batch, byteCount = append(batch, request), byteCount+len(request.encoded)
+			}
+		}
+		b.queues[priority] = slices.Delete(queue, 0, takenCount)
+	}
+	return batch, byteCount
+}
+
+// listGuards returns comparisons that hold only if the guard of every write of batch does.
+func listGuards(batch []*write) (conditions []clientv3.Cmp) {
+	var tagSpaces []string
+	var removedLimit string
+	for _, request := range batch {
+		if space := request.guard.tagSpace; space != "" && !slices.Contains(tagSpaces, space) {
+			tagSpaces, conditions = append(tagSpaces, space), append(conditions, kv.CompareValue(layout.TagSpaceKey, space))
+		}
+		if limit := request.guard.removedLimit; limit != "" && (removedLimit == "" || limit < removedLimit) {
+			removedLimit = limit
+		}
+	}
+	if removedLimit != "" {
+		conditions = append(conditions, clientv3.Compare(clientv3.Value(layout.RemovedPositionKey), "<", removedLimit))
+	}
+	return conditions
+}
+
+func (b *batcher) sendBatch(ctx context.Context, batch []*write, byteCount int) {
+	encoded := make([]byte, 0, byteCount)
+	for _, request := range batch {
+		encoded = append(encoded, request.encoded...)
+	}
+	// A second copy must not move the entry to a later revision. After the entry's deletion, its commands are all rejected or harmless.
+	key, put := newEntryPut(encoded)
+	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	response, err := b.store.Transact(ctx, kv.InteractiveWrite,
+		clientv3.OpTxn(append(listGuards(batch), kv.CompareAbsent(key)), []clientv3.Op{put}, []clientv3.Op{clientv3.OpGet(key, clientv3.WithCountOnly())}))
+	isStored := false
+	if err == nil {
+		result := response.Responses[0].GetResponseTxn()
+		isStored = result.GetSucceeded() || result.Responses[0].GetResponseRange().GetCount() > 0
+		// Waiting here wakes each caller once, and slows the batches down if this controller falls behind the log.
+		_ = b.store.replica.read(ctx, version{revision: response.Header.Revision}, func(*Snapshot) {}) // The callers wait for it too.
+	}
+	for _, request := range batch {
+		switch {
+		case errors.Is(err, context.DeadlineExceeded), err == nil && !isStored && request.guard.tagSpace == "":
+			b.enqueue(request)
+		case err != nil:
+			request.handleResult(0, fmt.Errorf("append to the log: %w", err))
+		default:
+			request.handleResult(response.Header.Revision, nil)
+		}
+	}
+}

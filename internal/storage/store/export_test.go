@@ -1,0 +1,25 @@
+package store
+
+import (
+	"context"
+
+	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
+	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
+)
+
+// FollowWithProgressRequests follows an empty range, and requests progress without pause, until ctx ends.
+func FollowWithProgressRequests(ctx context.Context, s *Store) {
+	requests := make(chan struct{})
+	close(requests)
+	_ = s.Follow(ctx, kv.Follower{ // The error is that of ctx.
+		Keys: layout.KeyRange{Start: "empty/", End: "empty0"}, ProgressRequests: requests,
+		Load: func(context.Context, int64) error { return nil },
+	})
+}
+
+// HasSeenFinishedTraces reports whether the last reading of the usage found a tight store with a trace that waits for the archive.
+func HasSeenFinishedTraces(s *Store) bool {
+	s.space.mutex.Lock()
+	defer s.space.mutex.Unlock()
+	return s.space.hasFinishedTraces && s.space.precedentTag == 0
+}

@@ -1,0 +1,90 @@
+// Package store holds the inventory, and the traces until they are archived, in etcd. Package layout has its keys,
+// package kv its requests, and package tracelog the state machine to which traces are written.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
+	"github.com/curiocloud/hoptrace/mark"
+)
+
+// Errors that callers handle.
+var (
+	// ErrNotFound is returned for a trace or NIC that does not exist.
+	ErrNotFound          = errors.New("not found")
+	ErrUnavailable       = kv.ErrUnavailable
+	ErrRestoreIncomplete = kv.ErrRestoreIncomplete
+	ErrUnsupportedFormat = kv.ErrUnsupportedFormat
+)
+
+// The types of package kv that callers of a Store name.
+type (
+	// Options configures a Store.
+	Options = kv.Options
+	// Usage is the size of the database of one etcd member.
+	Usage = kv.Usage
+)
+
+// Store is safe for concurrent use.
+type Store struct {
+	*kv.DB
+	logger   *slog.Logger
+	replica  replica
+	batcher  batcher
+	barrier  barrier
+	tags     tagAllocator
+	switches switchDirectory
+	buckets  atomic.Pointer[bucketCache]
+	// recentHead is valid until inventoryChangeCount grows, as it does with each change that s makes or sees.
+	recentHead           atomic.Pointer[inventoryHead]
+	inventoryChangeCount atomic.Int64
+	// updateSlot admits one inventory update at a time, because concurrent ones would conflict.
+	updateSlot chan struct{}
+	space      spaceAccount
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// Open is kv.Open for a Store.
+func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store, error) {
+	db, err := kv.Open(ctx, client, options)
+	if err != nil {
+		return nil, fmt.Errorf("open the store: %w", err)
+	}
+	background, cancel := context.WithCancel(context.Background())
+	s := &Store{
+		DB: db, logger: cmp.Or(options.Logger, slog.Default()), cancel: cancel,
+		updateSlot: make(chan struct{}, 1), space: spaceAccount{claims: map[mark.Tag]*SpaceRequest{}},
+	}
+	s.tags.slot, s.tags.prefetchRequests, s.barrier.requested = make(chan struct{}, 1), make(chan mark.Tag, 1), make(chan struct{}, 1)
+	s.batcher.store, s.batcher.changed = s, make(chan struct{}, 1)
+	s.replica.store, s.replica.progressRequests, s.replica.changed = s, make(chan struct{}, 1), make(chan struct{})
+	if err := s.loadSwitches(ctx); err != nil && !errors.Is(err, ErrRestoreIncomplete) {
+		s.Close()
+		return nil, fmt.Errorf("open the store: %w", err)
+	}
+	s.refreshUsage(ctx)
+	for _, run := range []func(context.Context){
+		s.followSwitches, s.replica.run, s.batcher.run, s.runBarrier, s.runCheckpoints, s.runTagPrefetches, s.runUsageReadings, s.addMissingChecksums,
+	} {
+		s.goroutines.Go(func() { run(background) })
+	}
+	return s, nil
+}
+
+// Close stops the background work of s. Pending and later operations fail.
+func (s *Store) Close() {
+	s.cancel()
+	s.DB.Close()
+	s.goroutines.Wait()
+}

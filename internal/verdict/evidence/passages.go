@@ -1,0 +1,219 @@
+package evidence
+
+import (
+	"math"
+	"slices"
+
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
+	"github.com/curiocloud/hoptrace/internal/verdict/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// passage is a marked packet at a flow counter. It is an anchor if it has exactly one record there and one, with a
+// count, at the point that the counter is compared with. Anchors delimit the counts, as in RFC 6374.
+type passage struct {
+	from *record
+	// to is nil unless the passage is an anchor.
+	to *record
+	// anyCopy is a record with a count at that point, if no copy is missing there.
+	anyCopy  *record
+	packetID int
+	// routeNumber rises with each change of the switches between the two points.
+	routeNumber int
+}
+
+// anchoredRun is consecutive passages whose anchors all reach one counter. It starts with an anchor.
+type anchoredRun struct {
+	passages []passage
+	// lastIndex is that of the last anchor.
+	lastIndex int
+	// deficit is the packets that went missing from the first anchor to the last. noise is the most by which that
+	// number has ever fallen, which takes reordering or duplicates.
+	deficit, noise int64
+	anchorCount    int64
+	// hasInversion is set if an anchor came out before an earlier one.
+	hasInversion bool
+}
+
+func (r *anchoredRun) showsReordering() bool { return r.noise > 0 || r.hasInversion }
+
+func (r *anchoredRun) getLastAnchor() passage { return r.passages[r.lastIndex] }
+
+// subtractCounts returns the packets between two values of a counter, of which only the low bits are kept.
+func subtractCounts(later, earlier uint32) int64 { return int64(int32(later - earlier)) }
+
+// computeDeficit returns the packets that went missing between two anchors.
+func computeDeficit(earlier, later passage) int64 {
+	return subtractCounts(later.from.flowCount, earlier.from.flowCount) - subtractCounts(later.to.flowCount, earlier.to.flowCount)
+}
+
+// collectPassages sets the passages and deliveries of each counter, and returns the marks that vanished on links.
+func (s *summarizer) collectPassages() (vanished []passage) {
+	s.passages, s.deliveries = resetLists(s.passages, len(s.log.counters.list)+1), resetLists(s.deliveries, len(s.log.counters.list)+1)
+	for packetID, grant := range s.listPackets {
+		records := s.packets[packetID]
+		var delivery *record
+		deliveryCount := 0
+		for index := range records {
+			from := &records[index]
+			traits := s.log.traits[from.eventIndex]
+			if traits.isDelivery && !from.isAtOtherPort && traits.fragmentOffset == 0 {
+				delivery, deliveryCount = from, deliveryCount+1
+			}
+			if !traits.carriesMark && traits.getKind() != pb.EventKind_arrive {
+				continue
+			}
+			to, fromCount, toCount := s.findNextRecord(records, index)
+			if from.hasVanished = traits.carriesMark && toCount == 0 && !s.hasLaterSighting(records, index); from.hasVanished {
+				vanished = append(vanished, passage{from: from, packetID: packetID})
+			}
+			if toCount > fromCount {
+				s.imbalances[s.getOrigin(grant).GetDirection()].hasSurplus = true
+			}
+			if from.counterNumber != 0 {
+				s.passages[from.counterNumber] = append(s.passages[from.counterNumber], newPassage(from, to, fromCount, toCount, packetID))
+			}
+		}
+		switch first, direction := &records[0], s.getOrigin(grant).GetDirection(); {
+		case first.counterNumber != 0 && s.log.traits[first.eventIndex].rank == uint16(pb.EventKind_arrive):
+			// The counts of the path need not begin before the sample does.
+			if delivery != nil || !fact.IsPathSearch(grant) || len(s.deliveries[first.counterNumber]) > 0 {
+				s.deliveries[first.counterNumber] = append(s.deliveries[first.counterNumber], newPassage(first, delivery, 1, deliveryCount, packetID))
+			}
+		case !fact.IsPathSearch(grant) && !slices.Contains(s.uncountedDirections, direction):
+			s.uncountedDirections = append(s.uncountedDirections, direction)
+		}
+	}
+	for _, passages := range slices.Concat(s.passages, s.deliveries) {
+		// IDs ascend with time, except across origins and around loops.
+		if !slices.IsSortedFunc(passages, comparePassages) {
+			slices.SortStableFunc(passages, comparePassages)
+		}
+	}
+	return vanished
+}
+
+func newPassage(from, to *record, fromCount, toCount, packetID int) passage {
+	created := passage{from: from, packetID: packetID}
+	if toCount >= fromCount && to.counterNumber != 0 {
+		if created.anyCopy = to; toCount == 1 {
+			created.to = to
+		}
+	}
+	return created
+}
+
+func comparePassages(left, right passage) int {
+	return int(subtractCounts(left.from.flowCount, right.from.flowCount))
+}
+
+// resetLists returns count empty lists, which reuse the memory of lists.
+func resetLists(lists [][]passage, count int) [][]passage {
+	lists = slices.Grow(lists[:0], count)[:count]
+	for index := range lists {
+		lists[index] = lists[index][:0]
+	}
+	return lists
+}
+
+// findNextRecord returns a record of the same bytes at the point after that of records[index]: the leave after an
+// arrive, or the next hop's arrive after a leave. It also counts the copies at both points.
+func (s *summarizer) findNextRecord(records []record, index int) (next *record, ownCount, nextCount int) {
+	from, own := &records[index], s.log.traits[records[index].eventIndex]
+	nextRank := own.rank + 1
+	if own.getKind() == pb.EventKind_leave {
+		nextRank = own.rank + 3
+	}
+	for index > 0 && s.log.traits[records[index-1].eventIndex].rank == own.rank {
+		index--
+	}
+	for ; index < len(records); index++ {
+		switch other := s.log.traits[records[index].eventIndex]; {
+		case other.rank > nextRank:
+			return next, ownCount, nextCount
+		case other.fragmentOffset != own.fragmentOffset || (from.hasCopies && !s.isOnSameBranch(from, &records[index])):
+		case other.rank == own.rank:
+			ownCount++
+		case other.rank == nextRank:
+			next, nextCount = &records[index], nextCount+1
+		}
+	}
+	return next, ownCount, nextCount
+}
+
+// hasLaterSighting reports whether a later hop logged the first byte of records[index].
+func (s *summarizer) hasLaterSighting(records []record, index int) bool {
+	own := s.log.events[records[index].eventIndex]
+	return slices.ContainsFunc(records[index+1:], func(held record) bool {
+		other := s.log.events[held.eventIndex]
+		return other.GetHopIndex() > own.GetHopIndex() && proof.CoversOffset(other, own.GetFragmentOffset()) && (!records[index].hasCopies || s.isOnSameBranch(&records[index], &held))
+	})
+}
+
+// isOnSameBranch reports whether other, which has at least the rank of from, is a record of the same copy of a packet
+// that went to several switches. After a leave, that takes a record of its receiver, or of an arrival from there.
+func (s *summarizer) isOnSameBranch(from, other *record) bool {
+	own, event := s.log.events[from.eventIndex], s.log.events[other.eventIndex]
+	switch {
+	case own.GetKind() == pb.EventKind_arrive:
+		return other.epochIndex == from.epochIndex
+	case event.GetHopIndex() == own.GetHopIndex():
+		return other.epochIndex == from.epochIndex && event.GetPeer() == own.GetPeer()
+	}
+	return s.getLoggingSwitchID(other) == own.GetPeer() || (event.GetKind() == pb.EventKind_arrive && event.GetPeer() == own.GetPeer())
+}
+
+func (p passage) hasSameRoute(other passage) bool {
+	return p.to.counterNumber == other.to.counterNumber && p.routeNumber == other.routeNumber
+}
+
+// numberRoutes sets the routeNumber of deliveries. A mark on a new route overtakes any packets that the old one holds.
+func (s *summarizer) numberRoutes(deliveries []passage) {
+	// leaves has the event of each hop's leave on the current route, plus 1.
+	var leaves [math.MaxUint8 + 1]uint16
+	routeNumber := 0
+	for index := range deliveries {
+		for _, held := range s.packets[deliveries[index].packetID] {
+			traits := s.log.traits[held.eventIndex]
+			known := &leaves[uint8(traits.getHopIndex())]
+			if traits.getKind() != pb.EventKind_leave || *known == held.eventIndex+1 {
+				continue
+			}
+			if *known != 0 && s.log.events[*known-1].GetPeer() != s.log.events[held.eventIndex].GetPeer() {
+				routeNumber++
+				clear(leaves[uint8(traits.getHopIndex()):])
+			}
+			*known = held.eventIndex + 1
+		}
+		deliveries[index].routeNumber = routeNumber
+	}
+}
+
+// splitRuns divides passages where their anchors change to another counter, as after a restart or a change of path.
+// It returns nil if they return to an earlier one: the packets between the marks may then have taken either way.
+func splitRuns(passages []passage) []anchoredRun {
+	var runs []anchoredRun
+	startIndex := 0
+	var maxDeficit int64
+	for index, current := range passages {
+		if current.to == nil {
+			continue
+		}
+		if len(runs) == 0 || !runs[len(runs)-1].passages[0].hasSameRoute(current) {
+			if slices.ContainsFunc(runs, func(earlier anchoredRun) bool { return earlier.passages[0].hasSameRoute(current) }) {
+				return nil
+			}
+			if len(runs) > 0 {
+				runs[len(runs)-1].passages = passages[startIndex:index]
+			}
+			runs, startIndex, maxDeficit = append(runs, anchoredRun{passages: passages[index:]}), index, 0
+		}
+		run := &runs[len(runs)-1]
+		run.hasInversion = run.hasInversion || subtractCounts(current.to.flowCount, run.getLastAnchor().to.flowCount) < 0
+		run.lastIndex, run.deficit = index-startIndex, computeDeficit(run.passages[0], current)
+		run.anchorCount++
+		maxDeficit = max(maxDeficit, run.deficit)
+		run.noise = max(run.noise, maxDeficit-run.deficit)
+	}
+	return runs
+}

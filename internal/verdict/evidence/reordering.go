@@ -1,0 +1,198 @@
+package evidence
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	// On a link where a mark takes longer than maxOrderedDelay, packets may have changed places although no anchors have.
+	maxOrderedDelay = int64(100 * time.Millisecond)
+	// Up to maxEvidentDelay, no packet overtakes the next mark.
+	maxEvidentDelay = int64(20 * time.Millisecond)
+	// Missing packets are lost, whatever their age, if they are minDeviationCount standard deviations of a balanced link.
+	minDeviationCount = 3
+	// minAnchorCount anchors suffice to estimate how a path reorders packets.
+	minAnchorCount = 20
+)
+
+// A packet that a mark overtakes is missing when the mark arrives. This file bounds how much of a deficit may be such packets.
+
+const (
+	// A deficit that never falls over minOrderedAnchorCount anchors shows that packets keep their order. A packet that
+	// takes up to maxPromptDelay longer than others is taken to keep it too.
+	minOrderedAnchorCount = 30
+	maxPromptDelay        = int64(2 * time.Millisecond)
+)
+
+// countOvertaken returns how much of the deficit of run may be packets that overtook its first anchor, or that its last
+// anchor overtook. Only a delayed packet is overtaken, so the delays of the anchors bound that.
+func (s *summarizer) countOvertaken(run *anchoredRun) int64 {
+	if run.deficit <= 0 {
+		return 0
+	}
+	anchors := s.listAnchors(run)
+	first, last := anchors[0], anchors[len(anchors)-1]
+	firstExposure, lastExposure, isFirstLate := s.measureExposures(run, anchors)
+	startIndex, endIndex := 0, len(anchors)-1
+	for firstExposure > maxPromptDelay && startIndex < endIndex && anchors[startIndex].from.time < first.from.time+firstExposure {
+		startIndex++
+	}
+	for lastExposure > maxPromptDelay && startIndex < endIndex && anchors[endIndex].from.time > last.from.time-lastExposure {
+		endIndex--
+	}
+	if !run.showsReordering() {
+		// A queue delays packets in order. Had an end been overtaken by more than its neighbour, the two would have changed places.
+		if endIndex = max(endIndex, len(anchors)-2); !isFirstLate {
+			startIndex = min(startIndex, 1)
+		}
+		return run.deficit - computeDeficit(anchors[min(startIndex, endIndex)], anchors[endIndex])
+	}
+	return subtractCounts(anchors[startIndex].from.flowCount, first.from.flowCount) + subtractCounts(last.from.flowCount, anchors[endIndex].from.flowCount)
+}
+
+// measureExposures returns for how long after the first of anchors, and before the last, a packet may have been sent and
+// changed places with it. isFirstLate is set if the first was so much slower than the fastest that other packets need not have waited with it.
+func (s *summarizer) measureExposures(run *anchoredRun, anchors []passage) (firstExposure, lastExposure int64, isFirstLate bool) {
+	minDelay, maxDelay := fact.DistantFuture, int64(0)
+	for _, anchor := range anchors {
+		delay := s.measureDelay(anchor)
+		minDelay, maxDelay = min(minDelay, delay), max(maxDelay, delay)
+	}
+	isFirstLate = s.measureDelay(anchors[0])-minDelay > maxOrderedDelay
+	if len(anchors) < minOrderedAnchorCount || run.showsReordering() {
+		// So few anchors may all have been delayed, and other packets by more.
+		minDelay, maxDelay = 0, 2*maxDelay
+	}
+	return s.measureDelay(anchors[0]) - minDelay, maxDelay - s.measureDelay(anchors[len(anchors)-1]), isFirstLate
+}
+
+// estimateOvertaken is countOvertaken for a flow that sent at up to twice its rate near the two anchors, and in no larger
+// bursts than the other anchors show. A deficit beyond it is not proven lost, but is no sign of health either.
+func (s *summarizer) estimateOvertaken(run *anchoredRun) int64 {
+	maxCount := s.countOvertaken(run)
+	if maxCount <= 0 {
+		return maxCount
+	}
+	anchors := s.listAnchors(run)
+	firstExposure, lastExposure, _ := s.measureExposures(run, anchors)
+	first, last := anchors[0], anchors[len(anchors)-1]
+	estimate := 2 * run.noise
+	for _, anchor := range anchors[1:] {
+		if duration := anchor.from.time - first.from.time; duration >= firstExposure || anchor == last {
+			estimate += estimateCountWithin(firstExposure, subtractCounts(anchor.from.flowCount, first.from.flowCount), duration)
+			break
+		}
+	}
+	for _, anchor := range slices.Backward(anchors[:len(anchors)-1]) {
+		if duration := last.from.time - anchor.from.time; duration >= lastExposure || anchor == first {
+			estimate += estimateCountWithin(lastExposure, subtractCounts(last.from.flowCount, anchor.from.flowCount), duration)
+			break
+		}
+	}
+	return min(maxCount, estimate)
+}
+
+// estimateHiddenLoss returns how many later packets can have overtaken the last anchor of run, each in the place of a lost one.
+// Many anchors show such reordering as noise. A few show only that the last took longer than another.
+func (s *summarizer) estimateHiddenLoss(run *anchoredRun) int64 {
+	if run.anchorCount >= minAnchorCount {
+		return 0
+	}
+	first, last := run.passages[0], run.getLastAnchor()
+	var extraDelay int64
+	for _, anchor := range s.listAnchors(run) {
+		extraDelay = max(extraDelay, s.measureDelay(last)-s.measureDelay(anchor))
+	}
+	if extraDelay <= maxEvidentDelay {
+		return 0
+	}
+	packetCount := subtractCounts(last.from.flowCount, first.from.flowCount)
+	return min(packetCount+1-run.anchorCount, estimateCountWithin(extraDelay, packetCount, last.from.time-first.from.time))
+}
+
+// estimateCountWithin bounds the packets in a period of the length window, for a flow that sent packetCount in duration. The flow may have doubled its rate.
+func estimateCountWithin(window, packetCount, duration int64) int64 {
+	return fact.MinCountedLoss + 2*packetCount*window/max(1, duration)
+}
+
+// listAnchors returns a list that is valid until the next call.
+func (s *summarizer) listAnchors(run *anchoredRun) []passage {
+	s.anchors = s.anchors[:0]
+	for _, mark := range run.passages {
+		if mark.to != nil {
+			s.anchors = append(s.anchors, mark)
+		}
+	}
+	return s.anchors
+}
+
+// measureDelay returns the time that anchor provably took between its two counters.
+func (s *summarizer) measureDelay(anchor passage) int64 {
+	if anchor.from.epochIndex == anchor.to.epochIndex {
+		return anchor.to.time - anchor.from.time
+	}
+	return max(0, s.getClock(anchor.to).Earliest(anchor.to.time)-s.getClock(anchor.from).Latest(anchor.from.time))
+}
+
+// isDelayKnown reports whether the clocks exclude that anchor took much longer than measureDelay returns.
+func (s *summarizer) isDelayKnown(anchor passage) bool {
+	return anchor.from.epochIndex == anchor.to.epochIndex ||
+		s.getClock(anchor.to).Latest(anchor.to.time)-s.getClock(anchor.from).Earliest(anchor.from.time) <= s.measureDelay(anchor)+s.evidence.GetTransitBound()/2
+}
+
+// countLost returns how many packets of the deficit of run cannot be late ones: they have been missing at every anchor
+// for as long as a packet can be under way. Few anchors show that only of many packets.
+func (s *summarizer) countLost(run *anchoredRun, scope pb.CountScope) int64 {
+	if run.deficit <= 0 || !s.isDelayKnown(run.passages[0]) || !s.isDelayKnown(run.getLastAnchor()) {
+		return 0
+	}
+	if scope != pb.CountScope_link_scope && s.mayHoldPackets(run, scope, s.measureLongestDelay(run)+maxOrderedDelay) {
+		return 0
+	}
+	lostCount := s.measureLastingDeficit(run) - 2*run.noise - s.countOvertaken(run)
+	if lostCount < 0 || (run.anchorCount < minAnchorCount && lostCount < minDeviationCount*minDeviationCount) {
+		return 0
+	}
+	return lostCount
+}
+
+// countLate returns how many of the missingCount packets of run its last anchor may have overtaken. The rest of recentCount
+// is only not known to have left a hop, although many later marks have.
+func (s *summarizer) countLate(run *anchoredRun, scope pb.CountScope, missingCount, recentCount int64) int64 {
+	if recentCount == 0 || scope == pb.CountScope_link_scope || run.anchorCount < minAnchorCount {
+		return recentCount
+	}
+	return min(recentCount, max(0, missingCount-s.measureLastingDeficit(run)))
+}
+
+// measureLastingDeficit returns the least deficit of run in the time before its last anchor for which a packet can be under way.
+func (s *summarizer) measureLastingDeficit(run *anchoredRun) int64 {
+	deficit, startTime := run.deficit, run.getLastAnchor().from.time-s.evidence.GetTransitBound()-s.measureLongestDelay(run)
+	for _, anchor := range slices.Backward(run.passages[:run.lastIndex]) {
+		if anchor.to == nil {
+			continue
+		}
+		if deficit = min(deficit, computeDeficit(run.passages[0], anchor)); anchor.from.time <= startTime {
+			break
+		}
+	}
+	return deficit
+}
+
+// mayHoldPackets reports whether the hop of run, or any of its path, has no watermark since its last anchor, or took
+// longer than maxDrainDuration to issue one. No bound applies to the time for which it holds packets.
+func (s *summarizer) mayHoldPackets(run *anchoredRun, scope pb.CountScope, maxDrainDuration int64) bool {
+	last := run.getLastAnchor()
+	return slices.ContainsFunc(s.packets[last.packetID], func(held record) bool {
+		if (scope != pb.CountScope_path_scope && held.epochIndex != last.from.epochIndex) || s.log.traits[held.eventIndex].getKind() != pb.EventKind_arrive || held.counterNumber == 0 {
+			return false
+		}
+		readings := s.log.counters.get(held.counterNumber).readings
+		index := slices.IndexFunc(readings, func(value reading) bool { return value.time >= held.time })
+		return index < 0 || readings[index].readTime-readings[index].time > maxDrainDuration
+	})
+}

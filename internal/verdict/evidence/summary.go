@@ -1,0 +1,203 @@
+package evidence
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
+	"github.com/curiocloud/hoptrace/internal/verdict/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// Concluding is quadratic in the records of one packet, so a packet with more than maxPacketRecordCount stays unproven.
+const maxPacketRecordCount = 4096
+
+// summarizer derives the evidence of a log.
+type summarizer struct {
+	log *Log
+	*packetTable
+	evidence *pb.Evidence
+	prover   *proof.Prover
+	// corruptHashes has, for each flow of the log, its hash if a hop reported corrupt marks with it. It is nil if
+	// no hop reported any.
+	corruptHashes []uint32
+	// flowIndexes maps the log's flows to those of evidence, which has only the ones that a step names.
+	flowIndexes map[uint16]uint32
+	scratch     []*pb.Step
+	// uncountedDirections have a sampled packet without a count from its first hop.
+	uncountedDirections []pb.Direction
+	imbalances          [pb.Direction_reply + 1]imbalance
+	wildcardGaps        [pb.Direction_reply + 1]wildcardGaps
+	// lastCloseTime is the result of findLastCloseTime, for a wildcard.
+	lastCloseTime int64
+	// These hold the results of getRequestedCounterID and listRequestedCounts.
+	counterIDs      map[leaveKey]uint32
+	requestedCounts map[requestedCounterKey][]countPoint
+}
+
+// Summarize completes evidence with what the log holds. The fields that describe the plan, the grants and the hops must
+// be set. The result shares messages with the log, so it must be cloned before the log changes. It returns
+// a Prover for evidence.
+func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
+	evidence.FormatVersion, evidence.ClockErrorPpm, evidence.Events = fact.FormatVersion, ClockErrorPPM, l.events
+	if evidence.ReplyCoverage == nil && slices.ContainsFunc(evidence.GetOrigins(), func(origin *pb.Origin) bool { return origin.GetDirection() == pb.Direction_reply }) {
+		evidence.ReplyCoverage = &pb.ReplyCoverage{}
+	}
+	s := summarizer{log: l, packetTable: l.sortByPacket(), evidence: evidence, flowIndexes: map[uint16]uint32{}}
+	defer packetTables.Put(s.packetTable)
+	s.addEpochs()
+	s.withholdCompleteness()
+	s.boundUnmarkableCounts()
+	l.foreignFlowIndexes = nil
+	s.excludeForeignReplies()
+	s.voidSharedMarks()
+	s.findOtherPorts()
+	s.findCopies()
+	s.findSlowLinks()
+	links := s.findSuspectLinks(s.collectPassages())
+	s.checkMarks(links)
+	s.findMarkedLoss(links)
+	s.addBalances()
+	s.doubtBypassedLinks(links)
+	probePauseDuration := s.findProbeCongestion()
+	s.findBypassedOrigins()
+	s.addMarkPeriods()
+	s.prover = proof.NewProver(evidence)
+	s.prover.ProbePauseDuration = probePauseDuration
+	s.addWildcardCoverages()
+	for _, packetIDs := range s.groupPackets() {
+		s.addStepGroups(packetIDs)
+	}
+	s.addReplyCoverage()
+	return s.prover
+}
+
+// listPackets yields the ID of each granted packet that has records, but not too many, and its grant.
+func (s *summarizer) listPackets(yield func(int, *pb.Grant) bool) {
+	for _, grant := range s.evidence.GetGrants() {
+		first := int(grant.GetPacketIds().GetFirst())
+		for packetID := first; packetID < min(first+int(grant.GetPacketIds().GetCount()), len(s.packets)); packetID++ {
+			if count := len(s.packets[packetID]); count > 0 && count <= maxPacketRecordCount && s.isMarkedUnder(packetID, grant) && !yield(packetID, grant) {
+				return
+			}
+		}
+	}
+}
+
+// isMarkedUnder reports whether the sampler of grant marked packetID. A restore can bring back a grant whose IDs had gone
+// to another since the backup, and only the first hop's record then tells.
+func (s *summarizer) isMarkedUnder(packetID int, grant *pb.Grant) bool {
+	first := &s.packets[packetID][0]
+	event, isRestored := s.log.events[first.eventIndex], s.evidence.GetEndCause() == pb.EndCause_restored_from_backup
+	if event.GetHopIndex() != 0 {
+		return !isRestored
+	}
+	return s.log.epochs[first.epochIndex].ID() == grant.GetEpoch() && (!isRestored || event.GetPeer() == s.getOrigin(grant).GetPort())
+}
+
+func (s *summarizer) getOrigin(grant *pb.Grant) *pb.Origin {
+	return s.evidence.Origins[grant.GetOriginIndex()]
+}
+
+func (s *summarizer) getClock(held *record) fact.Clock { return s.log.epochs[held.epochIndex].clock }
+
+// Seal returns a copy of evidence, which Summarize completed, for storing: with the sequence numbers of its records
+// and without what does not concern the trace.
+func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
+	sealed := proto.CloneOf(evidence)
+	usedHashes := map[uint32]bool{0: true}
+	newIndexes := map[uint32]uint32{}
+	for _, stepGroup := range sealed.GetTrails() {
+		for _, step := range stepGroup.GetSteps() {
+			usedHashes[step.GetCorruptFlowHash()] = true
+		}
+	}
+	// A hint matters only if packets vanished on a link, or if it logged or sent any.
+	hasVanished := slices.ContainsFunc(sealed.GetTrails(), func(stepGroup *pb.Trail) bool {
+		return slices.ContainsFunc(stepGroup.GetSteps(), func(step *pb.Step) bool { return l.traits[step.GetEventIndex()].carriesMark }) &&
+			(!l.traits[stepGroup.Steps[len(stepGroup.Steps)-1].GetEventIndex()].isDelivery || slices.ContainsFunc(stepGroup.GetSteps(), (*pb.Step).GetIsCopy) ||
+				slices.ContainsFunc(l.events, func(event *pb.Event) bool { return event.GetFragmentLength() != 0 }))
+	})
+	sealed.Hops = slices.DeleteFunc(sealed.Hops, func(hop *pb.HopEvidence) bool {
+		isSender := slices.ContainsFunc(l.events, func(event *pb.Event) bool { return event.GetPeer() == hop.GetSwitchId() })
+		return hop.GetIsHint() && !hasVanished && !isSender && !slices.ContainsFunc(l.epochs, func(epoch *Epoch) bool {
+			return epoch.facts.GetSwitchId() == hop.GetSwitchId() && len(epoch.held) > 0
+		})
+	})
+	epochs := sealed.Epochs
+	sealed.Epochs = nil
+	for index, facts := range epochs {
+		facts.Sequences = l.epochs[index].held.encode()
+		if len(facts.Sequences) == 0 &&
+			!slices.ContainsFunc(sealed.GetHops(), func(hop *pb.HopEvidence) bool { return hop.GetSwitchId() == facts.GetSwitchId() }) {
+			continue
+		}
+		if watermark := facts.GetWatermark(); watermark != nil {
+			watermark.Counters, watermark.FlowReadings, watermark.CorruptMarksSince, watermark.ReadTime = nil, nil, nil, 0
+			watermark.HopReadings = nil
+			watermark.FingerprintAnswers = nil
+			watermark.CorruptMarks = slices.DeleteFunc(watermark.CorruptMarks, func(span *pb.CorruptMarks) bool { return !usedHashes[span.GetFlowHash()] })
+		}
+		newIndexes[uint32(index)] = uint32(len(sealed.Epochs))
+		sealed.Epochs = append(sealed.Epochs, facts)
+	}
+	for _, stepGroup := range sealed.GetTrails() {
+		for _, step := range stepGroup.GetSteps() {
+			step.EpochIndex = newIndexes[step.GetEpochIndex()]
+		}
+	}
+	for _, balance := range sealed.GetBalances() {
+		balance.FromEpochIndex, balance.ToEpochIndex = newIndexes[balance.GetFromEpochIndex()], newIndexes[balance.GetToEpochIndex()]
+	}
+	l.hideForeignEvents(sealed)
+	hideReplyCounters(sealed)
+	return sealed
+}
+
+func (s *summarizer) addEpochs() {
+	var reported map[uint32]bool
+	s.evidence.Epochs = make([]*pb.EpochEvidence, len(s.log.epochs))
+	for index, epoch := range s.log.epochs {
+		s.evidence.Epochs[index] = epoch.facts
+		for _, span := range epoch.Watermark().GetCorruptMarks() {
+			if reported == nil {
+				reported = map[uint32]bool{}
+			}
+			reported[span.GetFlowHash()] = true
+		}
+	}
+	if reported == nil {
+		return
+	}
+	s.corruptHashes = make([]uint32, len(s.log.tuples))
+	for index, tuple := range s.log.tuples {
+		if hash := tuple.Hash(); reported[hash] {
+			s.corruptHashes[index] = hash
+		}
+	}
+}
+
+// withholdCompleteness clears IsComplete in the first epoch of each packet that has too many records for a step group.
+// Its ID would otherwise count as unused.
+func (s *summarizer) withholdCompleteness() {
+	for _, records := range s.packets {
+		if len(records) > maxPacketRecordCount {
+			s.withholdEpochCompleteness(records[0].epochIndex)
+		}
+	}
+}
+
+func (s *summarizer) withholdEpochCompleteness(index uint16) {
+	if epochs := s.evidence.GetEpochs(); epochs[index].GetIsComplete() {
+		epochs[index] = proto.CloneOf(epochs[index])
+		epochs[index].IsComplete = false
+	}
+}
+
+func (s *summarizer) getCorruptHash(held record) uint32 {
+	if s.corruptHashes == nil {
+		return 0
+	}
+	return s.corruptHashes[held.flowIndex]
+}

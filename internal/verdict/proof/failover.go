@@ -1,0 +1,60 @@
+package proof
+
+import (
+	"slices"
+
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// checkFailoverGroups checks that no switch which shares a failover group with the receiver got the packets. A result
+// that no report can change outranks one that is pending.
+func (q *packetQuestion) checkFailoverGroups() (first fact.Result) {
+	for _, member := range q.Evidence.GetHops() {
+		if member.GetFailoverGroupMask()&q.receiver.GetFailoverGroupMask() == 0 {
+			continue
+		}
+		hop := q.GetHop(member.GetSwitchId())
+		if hop == q.receiver || hop == q.epoch.Hop || q.servesOtherHop(hop) ||
+			(hop.GetState() == pb.ArmState_unreachable && q.hasReceiverKeptAddress()) {
+			continue
+		}
+		result := q.checkSawNothing(hop)
+		if result.State == fact.Holds && hop.IdleUntil == nil {
+			result = q.CheckRecordsComplete(q.CheckArmed(hop, q.transit, q.getArrival().End).Epoch, q.transit)
+		}
+		// The other reasons would say that the packets were sent to the switch.
+		if result.Cause != nil && !slices.Contains([]fact.Kind{fact.Restarted, fact.TracerDown, fact.Unarmed, fact.Refused}, result.Cause.Kind) {
+			result.Cause = nil
+		}
+		if result.State == fact.Fails {
+			return result
+		}
+		if first.State == fact.Holds && result.State != fact.Holds {
+			first = result
+		}
+	}
+	return first
+}
+
+// servesOtherHop reports whether packets were sent to hop, but never in place of the receiver. It then has another job on the path.
+func (q *packetQuestion) servesOtherHop(hop *fact.Hop) bool {
+	isSentTo := func(event *pb.Event) bool {
+		return event.GetKind() == pb.EventKind_leave && event.GetPeer() == hop.GetSwitchId()
+	}
+	return slices.ContainsFunc(q.Evidence.GetEvents(), isSentTo) && !slices.ContainsFunc(q.Evidence.GetEvents(), func(event *pb.Event) bool {
+		return isSentTo(event) && event.GetHopIndex() == q.GetEvent(q.last).GetHopIndex()
+	})
+}
+
+// checkOtherMarksIntact checks that no switch which may stand in for the receiver got packets of the flow with damaged marks.
+func (q *packetQuestion) checkOtherMarksIntact() fact.Result {
+	for _, hop := range q.Hints {
+		for corrupt := range hop.ListFacts(fact.CorruptMarks) {
+			if q.UsesFormat4Rules() && (corrupt.FlowHash == 0 || corrupt.FlowHash == q.last.GetCorruptFlowHash()) && corrupt.Valid.MayOverlap(q.transit) {
+				return hop.Fail(corrupt)
+			}
+		}
+	}
+	return fact.Result{}
+}

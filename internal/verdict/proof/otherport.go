@@ -1,0 +1,26 @@
+package proof
+
+import (
+	"slices"
+
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// UnverifiedPortDetail is the detail of packets that left for a port of which the collector knows nothing.
+const UnverifiedPortDetail = "the port at which the packets left may not be that of their destination"
+
+// It follows watermarkPassed, after which the hop logs no further copy of the packets.
+var destinationReached = premise[packetQuestion]{"DestinationReached", pb.InconclusiveReason_delivered_elsewhere, func(q *packetQuestion) fact.Result {
+	if q.Evidence.GetHasUnverifiedPorts() {
+		return q.epoch.Hop.Fail(&fact.Fact{Kind: fact.TracerDown, Valid: fact.Always, Detail: UnverifiedPortDetail})
+	}
+	return q.epoch.Hop.Fail(nil)
+}}
+
+// hasOwnDrop reports whether the visit of sibling has an error other than that of a copy for another port.
+func (p *Prover) hasOwnDrop(steps []*pb.Step, sibling *pb.Step) bool {
+	return slices.ContainsFunc(steps, func(step *pb.Step) bool {
+		return p.GetEvent(step).GetKind() == pb.EventKind_error && !step.GetIsAtOtherPort() && p.isSameVisit(step, sibling)
+	})
+}
