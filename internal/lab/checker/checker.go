@@ -51,6 +51,8 @@ type Result struct {
 	Traces []TraceResult
 	// Findings are those that belong to no single trace.
 	Findings []Finding
+	// markCounts counts the arrivals of marked packets by switch ID.
+	markCounts map[string]*ledger.FlowCounts
 }
 
 // TraceResult is the judgement of one trace.
@@ -60,6 +62,8 @@ type TraceResult struct {
 	SubmitTime ledger.Time
 	// Acknowledged is false for a trace that no CreateTrace call confirmed.
 	Acknowledged bool
+	// HadRefusal reports that an attempt got a definite refusal, even if a later one was acknowledged.
+	HadRefusal bool
 	// AcknowledgementDelay is counted from the first submission attempt.
 	AcknowledgementDelay time.Duration
 	// VerdictDelay is the time from then until the verdict was readable, whatever it says, or Infinite.
@@ -84,6 +88,19 @@ type TraceResult struct {
 	Marking history.Span
 	// LateRecords is the change in the number of records that wait at switches, in each second from Marking.Start on.
 	LateRecords []int32
+}
+
+// IsLive reports whether the trace was acknowledged, and its flow has traffic and needs no dead switch.
+func (r *TraceResult) IsLive() bool {
+	return r.Acknowledged && !r.IsIdle && r.Reference.DeadSwitchID == ""
+}
+
+// IsAnswered reports whether an answerable trace is no miss, or any other trace has a conclusive outcome.
+func (r *TraceResult) IsAnswered() bool {
+	if r.Answerable {
+		return r.Miss == ""
+	}
+	return r.Outcome != pb.Outcome_outcome_unspecified && r.Outcome != pb.Outcome_inconclusive
 }
 
 // Check judges h.
@@ -117,6 +134,7 @@ func (r *Result) AddPart(h *history.History, part ledger.Part) {
 			return nil
 		})
 	}
+	r.addMarkLoad(h.Ledger.Hops)
 	_ = group.Wait() // No function of the group returns an error.
 }
 
@@ -148,7 +166,7 @@ func checkTrace(index *history.Index, trace *history.Trace, listed []history.Lis
 		limits: trace.ResolveLimits(), verdict: trace.Final.GetVerdict(),
 		submitTime: submission.CallTime, storeTime: submission.CallTime, readableTime: index.Run.EndTime,
 	}
-	c.result.SubmitTime = c.submitTime
+	c.result.SubmitTime, c.result.HadRefusal = c.submitTime, slices.ContainsFunc(trace.Calls, isRefusal)
 	if call := trace.FindFirstCall(isAcknowledgement, getReturnTime); call != nil {
 		c.storeTime, c.result.Acknowledged, c.result.AcknowledgementDelay = call.ReturnTime, true, call.ReturnTime.Sub(c.submitTime)
 	}
@@ -181,6 +199,10 @@ func (c *traceCheck) addFinding(gate Gate, count int, format string, arguments .
 
 func isAcknowledgement(call *history.Call) bool {
 	return call.Method == history.CreateTrace && call.Status == history.StatusOK
+}
+
+func isRefusal(call history.Call) bool {
+	return call.Method == history.CreateTrace && call.Status == history.StatusRefused
 }
 
 func getCallTime(call *history.Call) ledger.Time   { return call.CallTime }

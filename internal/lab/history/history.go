@@ -88,6 +88,8 @@ type Trace struct {
 	Name           string           `json:"name"`
 	IdempotencyKey string           `json:"idempotency_key"`
 	Request        *pb.TraceRequest `json:"-"`
+	// Groups names the subsets of the traces in whose figures the report counts this one.
+	Groups []string `json:"groups,omitempty"`
 	// Flows match the request. Their ends are those planned, not the times at which the lab stopped them.
 	Flows []traffic.Flow `json:"flows"`
 	// Paths are the routes that the switches' tables give the flow, without injected drops.

@@ -21,7 +21,7 @@ const FormatVersion = 1
 // maxExampleCount bounds the findings and the misses that a report lists.
 const maxExampleCount = 20
 
-// Report is the score of a run. In JSON it is one flat object. docs/scoring.md defines the keys.
+// Report is the score of a run. docs/scoring.md defines the keys.
 type Report struct {
 	FormatVersion int    `json:"format_version"`
 	Scenario      string `json:"scenario"`
@@ -31,6 +31,7 @@ type Report struct {
 	Work
 	Results
 	Cost
+	Groups map[string]Group `json:"groups"`
 	// Findings and Misses are the first few, each as the trace's name and the cause.
 	Findings []string `json:"findings"`
 	Misses   []string `json:"misses"`
@@ -53,24 +54,27 @@ type Gates struct {
 
 // Work is the size of the run.
 type Work struct {
-	TraceCount            int            `json:"trace_count"`
-	UnjudgedCount         int            `json:"unjudged_count"`
-	UnacknowledgedCount   int            `json:"unacknowledged_count"`
-	AnswerableCount       int            `json:"answerable_count"`
-	OutcomeCounts         map[string]int `json:"outcome_counts"`
-	PeakMarkingTraceCount int            `json:"peak_marking_trace_count"`
-	PeakLateRecordCount   int            `json:"peak_late_record_count"`
-	SwitchCount           int            `json:"switch_count"`
-	VMCount               int            `json:"vm_count"`
-	ProcessCount          int            `json:"process_count"`
-	MachineCount          int            `json:"machine_count"`
-	Scale                 float64        `json:"scale"`
+	TraceCount                  int            `json:"trace_count"`
+	UnjudgedCount               int            `json:"unjudged_count"`
+	UnacknowledgedCount         int            `json:"unacknowledged_count"`
+	AnswerableCount             int            `json:"answerable_count"`
+	OutcomeCounts               map[string]int `json:"outcome_counts"`
+	PeakMarkingTraceCount       int            `json:"peak_marking_trace_count"`
+	PeakLateRecordCount         int            `json:"peak_late_record_count"`
+	BusiestSwitchID             string         `json:"busiest_switch_id"`
+	BusiestSwitchMarksPerSecond int            `json:"busiest_switch_marks_per_second"`
+	SwitchCount                 int            `json:"switch_count"`
+	VMCount                     int            `json:"vm_count"`
+	ProcessCount                int            `json:"process_count"`
+	MachineCount                int            `json:"machine_count"`
+	Scale                       float64        `json:"scale"`
 }
 
 // Results are the conclusiveness and the waits. A percentile of no traces is 0.
 type Results struct {
 	ConclusiveShare                       float64 `json:"conclusive_share"`
 	ConclusiveShareOfAll                  float64 `json:"conclusive_share_of_all"`
+	ConclusiveShareOfLive                 float64 `json:"conclusive_share_of_live"`
 	MissCount                             int     `json:"miss_count"`
 	UnanswerableConclusiveCount           int     `json:"unanswerable_conclusive_count"`
 	WaitP50                               Seconds `json:"wait_p50_s"`
@@ -146,6 +150,8 @@ func Build(h *history.History, result *checker.Result) *Report {
 	r.PeakLateRecordCount = measureLateRecords(result.Traces)
 	samples := slices.SortedFunc(slices.Values(h.Usage), func(left, right history.Usage) int { return cmp.Compare(left.Time, right.Time) })
 	r.Cost, r.Timeline = measureCost(h, samples, fullLoad), buildTimeline(result.Traces, samples, h.StoreSizes)
+	r.BusiestSwitchID, r.BusiestSwitchMarksPerSecond = result.FindBusiestSwitch()
+	r.measureGroups(h, result.Traces)
 	r.measureAllWaits(result.Traces, h)
 	r.measureThroughput(result.Traces, h.Unjudged, fullLoad)
 	return r

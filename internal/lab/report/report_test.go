@@ -56,7 +56,7 @@ func TestReportHasEveryKey(t *testing.T) {
 		affected_excess_max_s acknowledgement_p99_s collector_cpu_cores controller_cpu_cores collector_peak_rss_bytes
 		controller_peak_rss_bytes agent_peak_buffer_bytes busiest_agent_peak_buffer_bytes timer_tracer_wrong_verdict_count
 		total_loss_wait_p50_s total_loss_reference_wait_p50_s all_wait_p99_s loss_wait_p50_s loss_wait_p99_s dead_switch_notice_s
-		dead_switch_wait_p99_s sustained_traces_per_second cpu_seconds_per_trace`) {
+		dead_switch_wait_p99_s sustained_traces_per_second cpu_seconds_per_trace conclusive_share_of_live groups busiest_switch_marks_per_second`) {
 		if values[key] == nil {
 			t.Errorf("the report has no key %s", key)
 		}

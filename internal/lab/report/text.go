@@ -27,8 +27,8 @@ func (r *Report) WriteText(writer io.Writer) error {
 		outcomes = append(outcomes, fmt.Sprintf("%d %s", r.OutcomeCounts[outcome], outcome))
 	}
 	fmt.Fprintf(table, "outcomes\t%s\n", strings.Join(outcomes, ", "))
-	fmt.Fprintf(table, "conclusive\t%.2f%% of answerable (%d misses), %.2f%% of all; %d that the reference could not answer\n",
-		100*r.ConclusiveShare, r.MissCount, 100*r.ConclusiveShareOfAll, r.UnanswerableConclusiveCount)
+	fmt.Fprintf(table, "conclusive\t%.2f%% of answerable (%d misses), %.2f%% of live, %.2f%% of all; %d that the reference could not answer\n",
+		100*r.ConclusiveShare, r.MissCount, 100*r.ConclusiveShareOfLive, 100*r.ConclusiveShareOfAll, r.UnanswerableConclusiveCount)
 	fmt.Fprintf(table, "wrong verdicts\t%d; a timer tracer would give %d, or %d if hops sent records at once\n",
 		r.WrongVerdictCount, r.TimerTracerWrongVerdictCount, r.StreamingTimerTracerWrongVerdictCount)
 	fmt.Fprintf(table, "wait\tp50 %s, p99 %s; reference p50 %s, p99 %s\n", r.WaitP50, r.WaitP99, r.ReferenceWaitP50, r.ReferenceWaitP99)
@@ -49,6 +49,9 @@ func (r *Report) WriteText(writer io.Writer) error {
 	}
 	fmt.Fprintf(table, "acknowledgement\tp99 %s\n", r.AcknowledgementP99)
 	fmt.Fprintf(table, "at full load\tat least %.0f verdicts a second, %.2f ms of CPU each\n", r.SustainedTracesPerSecond, 1000*r.CPUSecondsPerTrace)
+	if r.BusiestSwitchID != "" {
+		fmt.Fprintf(table, "busiest switch\t%s, %d marked packets in one second\n", escapeText(r.BusiestSwitchID), r.BusiestSwitchMarksPerSecond)
+	}
 	fmt.Fprintf(table, "collectors\t%.2f cores, %d MiB\n", r.CollectorCPUCores, r.CollectorPeakRSSBytes/mebibyte)
 	fmt.Fprintf(table, "controllers\t%.2f cores, %d MiB\n", r.ControllerCPUCores, r.ControllerPeakRSSBytes/mebibyte)
 	fmt.Fprintf(table, "agent buffers\t%.1f MiB in all, %.1f MiB at the busiest\n",

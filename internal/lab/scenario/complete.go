@@ -134,6 +134,11 @@ func (v *validator) completeGroup(key string, group *FlowGroup) {
 	if group.Protocol == "icmp" {
 		group.Traffic.SourcePortCount = 1
 	}
+	for index := range group.RateMix {
+		alternativeKey, alternative := fmt.Sprintf("%s.rate_mix[%d]", key, index), &group.RateMix[index]
+		v.completeWeight(alternativeKey, &alternative.Weight)
+		checkRange(v, alternativeKey+".packets_per_second", alternative.PacketsPerSecond, 0.001, traffic.MaxPacketsPerSecond)
+	}
 	v.completeArrivals(key+".arrivals", group)
 
 	errorCount := len(v.errors)

@@ -112,7 +112,9 @@ type FlowGroup struct {
 	// Unlisted keeps the switches that the path names out of the inventory's hints.
 	Unlisted bool    `yaml:"unlisted"`
 	Traffic  Traffic `yaml:"traffic"`
-	Arrivals []Phase `yaml:"arrivals"`
+	// RateMix, unless it is empty, replaces Traffic.PacketsPerSecond.
+	RateMix  []WeightedRate `yaml:"rate_mix"`
+	Arrivals []Phase        `yaml:"arrivals"`
 	// Background flows are not traced.
 	Background bool  `yaml:"background"`
 	Trace      Trace `yaml:"trace"`
@@ -126,6 +128,12 @@ type FlowGroup struct {
 type WeightedPath struct {
 	Weight float64 `yaml:"weight"`
 	Path   Path    `yaml:"path"`
+}
+
+// WeightedRate is one alternative of a rate mix.
+type WeightedRate struct {
+	Weight           float64 `yaml:"weight"`
+	PacketsPerSecond float64 `yaml:"packets_per_second"`
 }
 
 // WeightedFaults is one alternative of a fault mix.

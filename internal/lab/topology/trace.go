@@ -35,6 +35,9 @@ func (p *Plan) buildTraffic(added *Flow) traffic.Flow {
 		Start: added.Arrival - LeadTime, TTL: uint8(config.TTL), DontFragment: *config.DontFragment, Reply: *config.Replies,
 		IsCounted: !added.Group.Background, Filter: buildFilter(&added.Group.Trace.Filter),
 	}
+	if rates := added.Group.RateMix; len(rates) > 0 {
+		built.PacketsPerSecond = drawWeighted(p.random, rates, func(choice scenario.WeightedRate) float64 { return choice.Weight }).PacketsPerSecond
+	}
 	for _, flags := range config.TCPFlags {
 		built.TCPFlags = append(built.TCPFlags, int(flags.Bits()))
 	}
