@@ -28,7 +28,7 @@ type submitOptions struct {
 	window, deadline     time.Duration
 	direction            *choice
 	probe, noWait        bool
-	waitForLoss          bool
+	waitForLoss, isBatch bool
 	tenant, network      string
 	tcpFlags, packetSize string
 	note, idempotencyKey string
@@ -50,6 +50,7 @@ func addSubmitFlags(command *cobra.Command) *submitOptions {
 	set.Float64Var(&options.rate, "rate", 0, "most marks per second (default: the controller's, or the cap spread over --window)")
 	set.DurationVar(&options.window, "window", 0, "how long packets are marked (default: the controller's)")
 	set.DurationVar(&options.deadline, "deadline", 0, "time after which the verdict is given, proven or not; up to 5s later if its collector fails (default: the controller's)")
+	set.BoolVar(&options.isBatch, "as-batch", false, "yield to interactive traces under overload, as every trace of a batch token does")
 	set.StringVar(&options.note, "note", "", "free text stored with the trace, such as a ticket number")
 	set.StringVar(&options.idempotencyKey, "idempotency-key", "", "repeating the command with this `key` returns the same trace")
 	set.BoolVar(&options.noWait, "no-wait", false, "return once the trace is acknowledged")
@@ -77,6 +78,7 @@ func (o *submitOptions) apply(request *pb.TraceRequest) error {
 	}
 	overrides := &pb.TraceRequest{
 		PacketCap: o.packetCap, MarksPerSecond: o.rate, Directions: requesttext.DirectionsByName[o.direction.value], Note: o.note, Tenant: o.tenant, Network: o.network,
+		IsBatch: o.isBatch,
 	}
 	proto.Merge(request, overrides)
 	if o.window > 0 {

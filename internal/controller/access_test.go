@@ -44,7 +44,12 @@ func (h headerTransport) RoundTrip(request *http.Request) (*http.Response, error
 
 // withCaller returns a copy of s whose clients call as the tracer name, who is limited to tenants if there are any.
 func (s *testServer) withCaller(name string, tenants ...string) *testServer {
-	client := &http.Client{Transport: headerTransport{s.Client().Transport, http.Header{"Caller": {name}, "Role": {"tracer"}, "Tenant": tenants}}}
+	return s.withHeader(http.Header{"Caller": {name}, "Role": {"tracer"}, "Tenant": tenants})
+}
+
+// withHeader returns a copy of s whose clients add header to each request.
+func (s *testServer) withHeader(header http.Header) *testServer {
+	client := &http.Client{Transport: headerTransport{s.Client().Transport, header}}
 	limited := *s
 	limited.traces = hoptracev1connect.NewTraceServiceClient(client, s.URL, connect.WithGRPC())
 	limited.inventory = hoptracev1connect.NewInventoryServiceClient(client, s.URL, connect.WithGRPC())

@@ -95,6 +95,7 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	if err != nil {
 		return nil, false, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	request.IsBatch = request.GetIsBatch() || caller.Class == auth.ClassBatch
 	if err := c.store.CheckQuota(0); err != nil {
 		return nil, false, c.refuseSubmission(caller, err, quotaRetryDelay)
 	}

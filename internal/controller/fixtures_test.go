@@ -94,7 +94,7 @@ func startTLSServer(t testing.TB, handler http.Handler) *httptest.Server {
 	return server
 }
 
-// startController serves every call as the admin "support", unless the headers Caller, Role and Tenant say otherwise.
+// startController serves every call as the admin "support", unless the headers Caller, Role, Class and Tenant say otherwise.
 func startController(t testing.TB, config controller.Config) *testServer {
 	config.Logger = slog.New(slog.DiscardHandler)
 	if config.Archive == nil {
@@ -108,6 +108,7 @@ func startController(t testing.TB, config controller.Config) *testServer {
 		if name := request.Header.Get("Role"); name != "" {
 			caller.Role, _ = auth.ParseRole(name) // An unknown name gives the role that permits nothing.
 		}
+		caller.Class, _ = auth.ParseClass(request.Header.Get("Class")) // Without the header, the caller is interactive.
 		ctx, err := auth.Authenticate(request.Context(), testAuthenticator{caller, tokenChange}, "")
 		if err != nil {
 			t.Error(err)

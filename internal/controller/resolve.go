@@ -62,6 +62,7 @@ func (l Limits) resolveRequest(ctx context.Context, view *store.Inventory, reque
 		PacketCap: request.GetPacketCap(), MarksPerSecond: request.GetMarksPerSecond(), Window: request.GetWindow(), Deadline: request.GetDeadline(),
 		TransitBound: durationpb.New(l.TransitBound), AttachmentPeriod: durationpb.New(l.AttachmentPeriod),
 		TraceReplies: request.GetDirections() == pb.Directions_both_directions, Probe: request.GetProbe(), WaitsForLoss: request.GetWaitForLoss(),
+		IsBatch: request.GetIsBatch(),
 	}}
 	isSource, isDestination := hasAddress(nic, selector.Source), hasAddress(nic, selector.Destination)
 	// If both sides match, an exact destination outweighs a source prefix that merely includes the NIC.

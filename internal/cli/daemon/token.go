@@ -14,7 +14,7 @@ import (
 )
 
 func newTokenCommand() *cobra.Command {
-	var path, name, roleName, validityText string
+	var path, name, roleName, className, validityText string
 	var tenants []string
 	create := &cobra.Command{
 		Use:   "create",
@@ -24,7 +24,11 @@ func newTokenCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			grant := auth.Grant{Identity: auth.Identity{Name: name, Role: role, Tenants: tenants}}
+			class, err := auth.ParseClass(className)
+			if err != nil {
+				return err
+			}
+			grant := auth.Grant{Identity: auth.Identity{Name: name, Role: role, Class: class, Tenants: tenants}}
 			if command.Flags().Changed("validity") {
 				validity, err := parseValidity("--validity", validityText)
 				if err != nil {
@@ -47,16 +51,16 @@ func newTokenCommand() *cobra.Command {
 	}
 	list := &cobra.Command{
 		Use:   "list",
-		Short: "List the name, role, expiry and tenants of each token",
+		Short: "List the name, role, expiry, tenants and class of each token",
 		RunE: func(command *cobra.Command, _ []string) error {
 			grants, err := auth.ListTokens(path)
 			if err != nil {
 				return err
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "NAME\tROLE\tEXPIRES\tTENANTS")
+			fmt.Fprintln(table, "NAME\tROLE\tEXPIRES\tTENANTS\tCLASS")
 			for _, grant := range grants {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", grant.Name, grant.Role, formatExpiry(grant.Expiry), cmp.Or(strings.Join(grant.Tenants, ", "), "all"))
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", grant.Name, grant.Role, formatExpiry(grant.Expiry), cmp.Or(strings.Join(grant.Tenants, ", "), "all"), grant.Class)
 			}
 			return table.Flush()
 		},
@@ -71,6 +75,7 @@ func newTokenCommand() *cobra.Command {
 		requireFlags(command, "name")
 	}
 	create.Flags().StringVar(&roleName, "role", "", "viewer, tracer or admin")
+	create.Flags().StringVar(&className, "class", auth.ClassInteractive.String(), "interactive, or batch for automation, whose traces yield under overload")
 	create.Flags().StringVar(&validityText, "validity", "", "lifetime of the token, a `duration` such as 8h or 90d (default: it does not expire)")
 	create.Flags().StringArrayVar(&tenants, "tenant", nil, "limit a viewer or tracer to this tenant (repeatable; default: all tenants)")
 	requireFlags(create, "role")

@@ -24,7 +24,8 @@ func NewRerun(earlier *pb.TraceRequest) *pb.TraceRequest {
 	if request.GetProbe() || request.GetDirections() == pb.Directions_both_directions {
 		request.Directions = pb.Directions_directions_unspecified
 	}
-	request.DefaultedFields = nil
+	// The class is that of the caller who reruns the trace.
+	request.DefaultedFields, request.IsBatch = nil, false
 	return request
 }
 

@@ -59,8 +59,8 @@ func TestMiddlewareAdmitsOnlyKnownTokens(t *testing.T) {
 		fmt.Fprint(writer, identity)
 	}), Chain{openTestFile(t, path)})
 	for header, expectedBody := range map[string]string{
-		"Bearer " + token:       "{support tracer []}",
-		"bearer  " + token:      "{support tracer []}",
+		"Bearer " + token:       "{support tracer interactive []}",
+		"bearer  " + token:      "{support tracer interactive []}",
 		"":                      "no bearer token",
 		"Bearer":                "no bearer token",
 		"Basic " + token:        "no bearer token",
@@ -114,7 +114,7 @@ func TestTokenKeepsItsTenantsUntilItExpires(t *testing.T) {
 		testrequire.NoError(t, err)
 		file := openTestFile(t, path)
 		time.Sleep(time.Hour - time.Second)
-		expectResult(t, file, token, "{partner tracer [50% Café #7]} <nil>")
+		expectResult(t, file, token, "{partner tracer interactive [50% Café #7]} <nil>")
 		time.Sleep(time.Second)
 		expectResult(t, Chain{file}, token, `the token of "partner" expired at 2000-01-01T01:00:00Z`)
 	})
@@ -166,8 +166,8 @@ func TestConcurrentEditsKeepEveryToken(t *testing.T) {
 func TestTokenFileFormats(t *testing.T) {
 	hash := hashPrefix + strings.Repeat("ab", 32)
 	for content, expected := range map[string]string{
-		"\ufeff# tokens\r\n\r\nops\tADMIN  " + strings.ToUpper(hash) + " # note\r\n": "[{{ops admin []} 0001-",
-		"ops viewer " + hash + " Tenant=b%20c tenant=a expires=2030-01-31T00:00:00Z": "[{{ops viewer [a b c]} 2030-01-31",
+		"\ufeff# tokens\r\n\r\nops\tADMIN  " + strings.ToUpper(hash) + " # note\r\n": "[{{ops admin interactive []} 0001-",
+		"ops viewer " + hash + " Tenant=b%20c tenant=a expires=2030-01-31T00:00:00Z": "[{{ops viewer interactive [a b c]} 2030-01-31",
 		"ops viewer " + hash + " tenants=a":                                          "line 1: field 4: expected",
 		"ops viewer " + hash + " tenant=":                                            "a tenant is empty",
 		"ops viewer " + hash + " expires=2030":                                       `expires is "2030"`,

@@ -34,10 +34,33 @@ func ParseRole(name string) (Role, error) {
 	return Role(index), nil
 }
 
+// Class is the priority of a caller's traces.
+type Class int
+
+// The classes. Under overload, batch traces are refused, queued and slowed before any interactive trace is.
+const (
+	ClassInteractive Class = iota
+	ClassBatch
+)
+
+var classNames = []string{"interactive", "batch"}
+
+func (c Class) String() string { return classNames[c] }
+
+// ParseClass returns the class with the given name, in any letter case.
+func ParseClass(name string) (Class, error) {
+	index := slices.Index(classNames, strings.ToLower(name))
+	if index < 0 {
+		return 0, fmt.Errorf("class is %.40q, expected interactive or batch", name)
+	}
+	return Class(index), nil
+}
+
 // Identity is an authenticated caller.
 type Identity struct {
-	Name string
-	Role Role
+	Name  string
+	Role  Role
+	Class Class
 	// Tenants are the only tenants whose traces and NICs the caller may access. Nil stands for all. An admin has all.
 	Tenants []string
 }

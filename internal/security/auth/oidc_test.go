@@ -102,27 +102,27 @@ func expectResult(t *testing.T, authenticator Authenticator, token, expected str
 func TestOIDCChecksClaims(t *testing.T) {
 	authenticator, _ := newTestOIDC(t, "")
 	for claims, expected := range map[string]string{
-		validClaims: "{oidc:user@example.net admin []} <nil>",
-		verifiedEmail + `"access.groups":"support"`:                    "{oidc:user@example.net tracer []} <nil>",
-		verifiedEmail + `"access":{"groups":["admin"]}`:                "{oidc:user@example.net none []} <nil>",
+		validClaims: "{oidc:user@example.net admin interactive []} <nil>",
+		verifiedEmail + `"access.groups":"support"`:                    "{oidc:user@example.net tracer interactive []} <nil>",
+		verifiedEmail + `"access":{"groups":["admin"]}`:                "{oidc:user@example.net none interactive []} <nil>",
 		`"email_verified":true,"access":{"groups":["sre"]}`:            `claim "email" of the token`,
 		validClaims + `,"email_verified":false`:                        "has not verified",
 		validClaims + `,"iss":"https://provider.test/other"`:           "different provider",
 		validClaims + `,"email_verified":"False"`:                      "has not verified",
 		validClaims + `,"email_verified":0`:                            "has not verified",
-		validClaims + `,"email_verified":"true"`:                       "admin []} <nil>",
+		validClaims + `,"email_verified":"true"`:                       "admin interactive []} <nil>",
 		validClaims + `,"exp":1000`:                                    "token is expired",
 		validClaims + `,"aud":"other"`:                                 "expected audience",
 		validClaims + `,"aud":"account"`:                               "expected audience",
 		validClaims + `,"aud":["hoptrace","other"],"azp":"hoptrace"`:   `audience "other"`,
-		validClaims + `,"aud":["hoptrace","account"],"azp":"hoptrace"`: "admin []} <nil>",
-		validClaims + `,"azp":"hoptrace-cli"`:                          "admin []} <nil>",
+		validClaims + `,"aud":["hoptrace","account"],"azp":"hoptrace"`: "admin interactive []} <nil>",
+		validClaims + `,"azp":"hoptrace-cli"`:                          "admin interactive []} <nil>",
 		validClaims + `,"azp":"account"`:                               `azp is "account"`,
 		validClaims + `,"azp":["hoptrace"]`:                            `azp is ["hoptrace"]`,
 	} {
 		expectResult(t, authenticator, signToken("first", "first", claims), expected)
 	}
-	expectResult(t, authenticator, signToken("first", "", validClaims), "admin []} <nil>")
+	expectResult(t, authenticator, signToken("first", "", validClaims), "admin interactive []} <nil>")
 	expectResult(t, authenticator, signToken("second", "first", validClaims), "failed to verify signature")
 	expectResult(t, authenticator, "eyJhbGciOiJub25lIn0.e30.", "malformed")
 	expectResult(t, authenticator, "hoptrace_TOKEN", ErrUnknownToken.Error())
@@ -131,12 +131,12 @@ func TestOIDCChecksClaims(t *testing.T) {
 func TestOIDCLimitsCallersToTenants(t *testing.T) {
 	authenticator, _ := newTestOIDC(t, "tenants")
 	for claims, expected := range map[string]string{
-		`"access.groups":"support","tenants":["b","a"]`: "tracer [a b]} <nil>",
-		`"access.groups":"support","tenants":"*"`:       "tracer []} <nil>",
+		`"access.groups":"support","tenants":["b","a"]`: "tracer interactive [a b]} <nil>",
+		`"access.groups":"support","tenants":"*"`:       "tracer interactive []} <nil>",
 		`"access.groups":"support","tenants":[]`:        `claim "tenants"`,
 		`"access.groups":"support","tenants":""`:        `claim "tenants"`,
 		`"access.groups":"support"`:                     `claim "tenants"`,
-		`"access.groups":"sre","tenants":["a"]`:         "admin []} <nil>",
+		`"access.groups":"sre","tenants":["a"]`:         "admin interactive []} <nil>",
 	} {
 		expectResult(t, authenticator, signToken("first", "first", verifiedEmail+claims), expected)
 	}
@@ -217,7 +217,7 @@ func (p redirectingProvider) RoundTrip(request *http.Request) (*http.Response, e
 
 func TestOIDCFollowsOnlyRedirectsToHTTPS(t *testing.T) {
 	for _, path := range []string{"/keys", "/.well-known/openid-configuration"} {
-		for scheme, expected := range map[string]string{"https": "admin []} <nil>", "http": ErrProviderUnavailable.Error()} {
+		for scheme, expected := range map[string]string{"https": "admin interactive []} <nil>", "http": ErrProviderUnavailable.Error()} {
 			authenticator, provider := newTestOIDC(t, "")
 			authenticator.config.HTTPClient.Transport = redirectingProvider{provider, path, scheme}
 			expectResult(t, authenticator, signToken("first", "first", validClaims), expected)
@@ -228,10 +228,10 @@ func TestOIDCFollowsOnlyRedirectsToHTTPS(t *testing.T) {
 func TestOIDCNamesACallerByAnEmailAddressOnlyIfItIsVerifiedOrTrusted(t *testing.T) {
 	authenticator, _ := newTestOIDC(t, "")
 	const claims = `"email":"user@example.net","access.groups":"support"`
-	expectResult(t, authenticator, signToken("first", "first", claims+`,"sub":"7"`), "{oidc:sub:7 tracer []} <nil>")
+	expectResult(t, authenticator, signToken("first", "first", claims+`,"sub":"7"`), "{oidc:sub:7 tracer interactive []} <nil>")
 	expectResult(t, authenticator, signToken("first", "first", claims), `claim "sub" of the token`)
 	authenticator.config.TrustsEmail = true
-	expectResult(t, authenticator, signToken("first", "first", claims), "{oidc:user@example.net tracer []} <nil>")
+	expectResult(t, authenticator, signToken("first", "first", claims), "{oidc:user@example.net tracer interactive []} <nil>")
 	expectResult(t, authenticator, signToken("first", "first", claims+`,"email_verified":false`), "has not verified")
 }
 
@@ -243,7 +243,7 @@ func TestOIDCReportsAGroupsOverage(t *testing.T) {
 		expectResult(t, authenticator, signToken("first", "first", `"sub":"7",`+overage), "too many groups")
 	}
 	authenticator.config.RoleClaim = "roles"
-	expectResult(t, authenticator, signToken("first", "first", `"sub":"7","roles":["sre"],`+groupsSource), "admin []} <nil>")
+	expectResult(t, authenticator, signToken("first", "first", `"sub":"7","roles":["sre"],`+groupsSource), "admin interactive []} <nil>")
 }
 
 func TestWithdrawnOIDCKeyIsRefusedAfterMaxKeyAgeWhileTheProviderFails(t *testing.T) {

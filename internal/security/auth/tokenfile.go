@@ -20,7 +20,7 @@ import (
 	"unicode/utf8"
 )
 
-// A token file has one line for each token: NAME ROLE sha256:HEX, then optionally expires=TIME and
+// A token file has one line for each token: NAME ROLE sha256:HEX, then optionally class=batch, expires=TIME and
 // any number of tenant=NAME, with NAME percent-encoded. Blank lines and lines that start
 // with # are ignored. The hash prefix is the version of the format. A token has 130 random bits,
 // so the file is not secret and an unsalted hash suffices.
@@ -60,6 +60,9 @@ func (g Grant) validate() error {
 // formatLine returns the line of the token file for g.
 func (g Grant) formatLine(hash tokenHash) string {
 	line := fmt.Sprintf("%s %s %s%x", g.Name, g.Role, hashPrefix, hash[:])
+	if g.Class != ClassInteractive {
+		line += " class=" + g.Class.String()
+	}
 	if !g.Expiry.IsZero() {
 		line += " expires=" + g.Expiry.UTC().Format(time.RFC3339)
 	}
@@ -215,6 +218,10 @@ func parseTokenFields(fields []string) (tokenHash, Grant, error) {
 
 func (g *Grant) parseRestriction(field string) error {
 	switch key, value, _ := strings.Cut(field, "="); strings.ToLower(key) {
+	case "class":
+		class, err := ParseClass(value)
+		g.Class = max(g.Class, class)
+		return err
 	case "expires":
 		expiry, err := time.Parse(time.RFC3339, value)
 		if err != nil || expiry.IsZero() || !g.Expiry.IsZero() {
@@ -227,7 +234,7 @@ func (g *Grant) parseRestriction(field string) error {
 		g.Tenants = append(g.Tenants, tenant)
 		return err
 	}
-	return errors.New("expected expires=TIME or tenant=NAME")
+	return errors.New("expected class=CLASS, expires=TIME or tenant=NAME")
 }
 
 func validateTokenName(name string) error {

@@ -51,6 +51,9 @@ func ListFacts(trace *pb.Trace) []Fact {
 	addFact("Limits", fmt.Sprintf("cap %s, %s marks/s, window %s, deadline %s",
 		FormatCount(request.GetPacketCap(), "packet"), formatNumber(request.GetMarksPerSecond()),
 		FormatDuration(request.GetWindow().AsDuration()), FormatDuration(request.GetDeadline().AsDuration())))
+	if request.GetIsBatch() {
+		addFact("Class", "batch: yields to interactive traces, and may mark below its rate")
+	}
 	if request.GetWaitForLoss() {
 		addFact("Mode", "waits for loss: marks slowly until the flow counts show loss, then at the full rate")
 	}

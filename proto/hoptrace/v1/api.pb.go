@@ -157,8 +157,10 @@ type TraceRequest struct {
 	// The names of the limits, of directions, and of vm and nic, that the controller filled in. A rerun leaves them unset.
 	// If it repeats a vm or nic that was filled in, it lists that here. Other names are ignored in a new request.
 	DefaultedFields []string `protobuf:"bytes,15,rep,name=defaulted_fields,json=defaultedFields,proto3" json:"defaulted_fields,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The trace has the class batch, and yields to interactive ones. The controller sets it for every trace of a batch token.
+	IsBatch       bool `protobuf:"varint,160,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TraceRequest) Reset() {
@@ -294,6 +296,13 @@ func (x *TraceRequest) GetDefaultedFields() []string {
 		return x.DefaultedFields
 	}
 	return nil
+}
+
+func (x *TraceRequest) GetIsBatch() bool {
+	if x != nil {
+		return x.IsBatch
+	}
+	return false
 }
 
 type Trace struct {
@@ -1937,7 +1946,7 @@ var File_hoptrace_v1_api_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15hoptrace/v1/api.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\x1a\x19hoptrace/v1/verdict.proto\"\xa1\x04\n" +
+	"\x15hoptrace/v1/api.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\x1a\x19hoptrace/v1/verdict.proto\"\xbd\x04\n" +
 	"\fTraceRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x10\n" +
 	"\x03nic\x18\x02 \x01(\tR\x03nic\x12%\n" +
@@ -1957,7 +1966,8 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\rwait_for_loss\x18\f \x01(\bR\vwaitForLoss\x12\x16\n" +
 	"\x06tenant\x18\r \x01(\tR\x06tenant\x12\x18\n" +
 	"\anetwork\x18\x0e \x01(\tR\anetwork\x12)\n" +
-	"\x10defaulted_fields\x18\x0f \x03(\tR\x0fdefaultedFields\"\x9d\x06\n" +
+	"\x10defaulted_fields\x18\x0f \x03(\tR\x0fdefaultedFields\x12\x1a\n" +
+	"\bis_batch\x18\xa0\x01 \x01(\bR\aisBatch\"\x9d\x06\n" +
 	"\x05Trace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\arequest\x18\x02 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12\x10\n" +

@@ -361,6 +361,8 @@ type TracePlan struct {
 	NetworkId string `protobuf:"bytes,70,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
 	// Set if the routers and gateways of that network are all one switch.
 	SoleGatewayId string `protobuf:"bytes,71,opt,name=sole_gateway_id,json=soleGatewayId,proto3" json:"sole_gateway_id,omitempty"`
+	// As in TraceRequest.
+	IsBatch       bool `protobuf:"varint,160,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +542,13 @@ func (x *TracePlan) GetSoleGatewayId() string {
 		return x.SoleGatewayId
 	}
 	return ""
+}
+
+func (x *TracePlan) GetIsBatch() bool {
+	if x != nil {
+		return x.IsBatch
+	}
+	return false
 }
 
 // FailoverGroup has switches of which each may take over the underlay address of another.
@@ -1000,7 +1009,7 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\x13running_trace_count\x18\x04 \x01(\rR\x11runningTraceCount\x12!\n" +
 	"\ftenant_count\x18\x05 \x01(\rR\vtenantCount\x12*\n" +
 	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\x12/\n" +
-	"\x13certificate_refusal\x18\a \x01(\tR\x12certificateRefusal\"\xdd\a\n" +
+	"\x13certificate_refusal\x18\a \x01(\tR\x12certificateRefusal\"\xf9\a\n" +
 	"\tTracePlan\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12;\n" +
 	"\vsubmit_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -1028,7 +1037,8 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\fdestinations\x182 \x03(\v2\x18.hoptrace.v1.DestinationR\fdestinations\x12\x1d\n" +
 	"\n" +
 	"network_id\x18F \x01(\tR\tnetworkId\x12&\n" +
-	"\x0fsole_gateway_id\x18G \x01(\tR\rsoleGatewayId\".\n" +
+	"\x0fsole_gateway_id\x18G \x01(\tR\rsoleGatewayId\x12\x1a\n" +
+	"\bis_batch\x18\xa0\x01 \x01(\bR\aisBatch\".\n" +
 	"\rFailoverGroup\x12\x1d\n" +
 	"\n" +
 	"switch_ids\x18\x01 \x03(\tR\tswitchIds\"\xb7\x06\n" +
