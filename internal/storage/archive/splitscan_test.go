@@ -2,11 +2,13 @@ package archive_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/storage/archive"
+	"github.com/curiocloud/hoptrace/internal/storage/store"
 	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -46,7 +48,13 @@ func TestBackupHasTheUnexpiredTracesOfASegmentThatIsSplitMeanwhile(t *testing.T)
 				archiver.config.Retention, archiver.config.EvidenceRetention = retention, shortRetention
 				archiver.start()
 				source.waitUntil("6 traces or their evidence have expired", func() bool {
-					return source.isExpired(traces[5]) || source.getTrace(mark.Tag(traces[5].GetTag())).GetEvidenceExpired()
+					// One read decides both, because the trace may expire between two.
+					trace, err := source.GetTrace(t.Context(), mark.Tag(traces[5].GetTag()), true)
+					if errors.Is(err, store.ErrNotFound) {
+						return true
+					}
+					testrequire.NoError(t, err)
+					return trace.GetEvidenceExpired()
 				})
 				for _, path := range mergedPaths {
 					source.waitUntil("the merged segment is removed", func() bool {
