@@ -68,6 +68,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [store](store.md) | One key for each active trace, conditional writes and hedged requests | Verdicts are write-once, also across a restore. commit-service, archive-layout and trace-log replace its membership, retention and keys |
 | [cluster-init](cluster-init.md) | An operator forms a cluster, and vouches for a stopped one that lacks a member | Empty or rolled-back disks never resume by themselves; collectors no longer carry the store's state |
 | [disk-guard](disk-guard.md) | A member compares its disk with the others' before it votes | Plain etcd lost 100 of 200 acknowledged keys after a disk was rolled back; the guard prevents it |
+| [degraded-leader](degraded-leader.md) | A quorum of followers replaces a leader with a slow disk, or one that loses large packets | About 3 s, and no change if all are equally slow |
 | [trace-tags](trace-tags.md) | Reserve blocks of 256 tags by a key's version, and jump at a restore | No conflicts between controllers, and no reliance on a clock |
 | [trace-log](trace-log.md) | A batch is one key, which every controller replays into a table | 5,000 traces a second instead of under 2,000, at half the CPU time |
 | [controller-cpu](controller-cpu.md) | Pace the batches, and read locally | 2.45 to 1.06 cores, for 22 ms of acknowledgement p99. control-plane-cost and trace-log shorten the interval |

@@ -6,6 +6,6 @@
 
 **Cause.** Entries and heartbeats have separate streams, and the small heartbeats prevent an election. Readiness is a read.
 
-**Fix.** None. The timeout of Raft streams was expected to stall the heartbeats too, and did not. A transfer of the leadership needs a follower with the whole log, which the fault prevents. Left to try: a leader that stops its member when its own writes fail while its reads succeed. It must not do so on a store that is only slow.
+**Fix.** The followers probe the leader with large messages, and [elect another](../degraded-leader.md). The timeout of Raft streams had been expected to stall the heartbeats too, and did not.
 
-**Test.** `availability/leader-behind-mtu-black-hole-stops-cluster`, expected to fail.
+**Test.** `availability/leader-behind-mtu-black-hole-stops-cluster`.

@@ -163,6 +163,14 @@ func (p *controllerProcess) checkSplit() error {
 	return p.member.CheckSplit()
 }
 
+// checkWritePath returns an error while the embedded member can read but not write.
+func (p *controllerProcess) checkWritePath() error {
+	if p.member == nil {
+		return nil
+	}
+	return p.member.CheckWritePath()
+}
+
 func (p *controllerProcess) getStartupReason() string {
 	if err := p.checkSplit(); err != nil {
 		return err.Error()
@@ -255,7 +263,7 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 	defer p.startWebPage(ctx, opened, service, mux)()
 	p.controller.Store(service)
 	p.services.Store(mux)
-	p.readiness.setCheck(func(ctx context.Context) error { return cmp.Or(p.checkSplit(), traces.CheckReady(ctx)) })
+	p.readiness.setCheck(func(ctx context.Context) error { return cmp.Or(p.checkSplit(), p.checkWritePath(), traces.CheckReady(ctx)) })
 	p.logger.Info("the controller is ready", "api_address", p.options.apiAddress)
 	return service.Run(ctx)
 }

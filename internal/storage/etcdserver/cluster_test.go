@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,6 +36,8 @@ type testMember struct {
 	server *Server
 	cancel context.CancelFunc
 	result chan error
+	// diskDelay is added to each write of the disk probe, in nanoseconds.
+	diskDelay atomic.Int64
 }
 
 type testCluster struct {
@@ -98,6 +101,10 @@ func (c *testCluster) defineMember() *testMember {
 func (m *testMember) launch() {
 	server, err := New(m.config)
 	testrequire.NoError(m.t, err)
+	server.diskProbe.syncFile = func(*os.File) error {
+		time.Sleep(time.Duration(m.diskDelay.Load()))
+		return nil
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	m.server, m.cancel, m.result = server, cancel, result

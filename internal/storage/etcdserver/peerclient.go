@@ -30,6 +30,7 @@ const (
 	defragmentPath = peerPathPrefix + "defragment"
 	digestPath     = peerPathPrefix + "digest"
 	valuePath      = peerPathPrefix + "value"
+	probePath      = peerPathPrefix + "probe"
 	bootstrapPath  = peerPathPrefix + "bootstrap"
 )
 

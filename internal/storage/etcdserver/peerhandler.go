@@ -45,17 +45,21 @@ func (s *Server) newPeerHandler() http.Handler {
 	handle(defragmentPath, s.serveDefragment)
 	handle(digestPath, s.serveDigest)
 	handle(valuePath, s.serveValue)
+	handle(probePath, s.serveProbe)
 	handle(bootstrapPath, s.serveBootstrap)
 	if s.config.ArchiveHandler != nil {
 		mux.Handle("/hoptrace/archive/", s.config.ArchiveHandler)
 	}
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		running := s.getRunning()
-		s.recordCaller(parseRaftCaller(request), running)
-		if running != nil {
-			running.peerHandler.ServeHTTP(writer, request)
-		} else {
+		running, sender := s.getRunning(), parseRaftCaller(request)
+		s.recordCaller(sender, running)
+		switch {
+		case running == nil:
 			http.Error(writer, errNotRunning.Error(), http.StatusServiceUnavailable)
+		case s.isFromIsolatedLeader(request, sender):
+			http.Error(writer, "this member is electing another leader", http.StatusServiceUnavailable)
+		default:
+			running.peerHandler.ServeHTTP(writer, request)
 		}
 	})
 	return mux

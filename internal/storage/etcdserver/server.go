@@ -57,6 +57,10 @@ type Server struct {
 	listenTime time.Time
 	callers    callerSet
 	clients    clientSet
+	diskProbe  *diskProbe
+	health     peerHealth
+	// isolatedID is the member whose Raft messages are being discarded, or 0.
+	isolatedID atomic.Uint64
 	// comparisonRequests has room for one.
 	comparisonRequests chan struct{}
 
@@ -85,7 +89,7 @@ func New(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	server := &Server{config: config, peers: peers, ready: make(chan struct{}), comparisonRequests: make(chan struct{}, 1)}
+	server := &Server{config: config, peers: peers, diskProbe: newDiskProbe(), ready: make(chan struct{}), comparisonRequests: make(chan struct{}, 1)}
 	server.processID.Store(new(rand.Text()))
 	server.waitReason.Store(new("reading the disk"))
 	return server, nil
@@ -276,6 +280,9 @@ func (s *Server) runEtcd(ctx context.Context, founding *founding) error {
 		}
 		group.Go(func() error { return s.runComparisons(ctx, etcd) })
 		group.Go(func() error { return s.watchAlarms(ctx, etcd) })
+		group.Go(func() error { return s.diskProbe.run(ctx, s.config.DataDirectory) })
+		group.Go(func() error { return s.runPeerProbes(ctx, etcd) })
+		group.Go(func() error { return s.runLeaderChecks(ctx, etcd) })
 		go runHashChecks(ctx, etcd) // A check can wait seconds for a peer, which must not delay the exit.
 		return s.serveClients(ctx, etcd)
 	})
