@@ -77,6 +77,10 @@ type Config struct {
 	HasFingerprints bool
 	// FingerprintRings is set, with HasFingerprints, for a datapath that keeps the rings by itself.
 	FingerprintRings FingerprintRings
+	// HasCompactMarks states, with HasFingerprints, that the datapath sets Packet.HasCompactMark while any LogRule is live, and that
+	// each Drain waits for the packets which have it. It is off by default because an older datapath does neither. Without it,
+	// no trace gets past a link that cannot carry the 16-byte mark; see journal/compact-mark.md.
+	HasCompactMarks bool
 	// AcceptsProbeProtocol states that the hooks see a packet with mark.ProbeProtocolType or mark.ProbeNextProtocol like any
 	// other, and that each probe which the switch sends has that value. Without it, collectors take no probes from this switch,
 	// and probes never name the link to it: an older datapath discards them unseen.
@@ -164,6 +168,8 @@ type Agent struct {
 	chunks           chunkPool
 	removals         removalHistory
 	corruptMarks     []corruptSpan
+	held             heldVisits
+	sentKeys         sentKeys
 	standingRule     installation
 	flushGroups      map[time.Duration]*flushGroup
 	lastRuleID       uint64
@@ -191,6 +197,7 @@ func New(config Config) *Agent {
 	config.MaxFlowCounterCount = cmp.Or(config.MaxFlowCounterCount, DefaultMaxFlowCounterCount)
 	config.HooksAllPackets = config.HooksAllPackets && config.Offload == nil
 	config.ReportsDeliveriesFirst = config.ReportsDeliveriesFirst && config.HooksAllPackets
+	config.HasCompactMarks = config.HasCompactMarks && config.HasFingerprints
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	a := &Agent{config: config, flushOffset: config.NewEpoch() * 0x9E3779B97F4A7C15 >> 8, traces: map[mark.Tag]*trace{}}
 	a.endedEpochs, a.chunks.memory = map[mark.Tag][]*endedEpoch{}, config.RecordMemory

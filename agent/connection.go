@@ -130,10 +130,18 @@ func (c *connection) noteClosing(packet *Packet) {
 	}
 }
 
-// findOrAddConnection is noteRequest for a marked packet. It returns nil if the table is full.
-func (a *Agent) findOrAddConnection(portName string, packet *Packet) *connection {
-	if c := a.noteRequest(portName, packet); c != nil || a.connections.entryCount >= a.config.MaxFlowCounterCount {
-		return c
+// findConnection returns the connection of a request that leaves for portName, or nil. The agent's mutex must be held.
+func (a *Agent) findConnection(portName string, packet *Packet) *connection {
+	for slot := range a.findConnections(makeRequestPoint(portName), packet) {
+		return slot.entry.Load()
+	}
+	return nil
+}
+
+// addConnection returns a new connection whose first request is the marked packet, or nil if the table is full.
+func (a *Agent) addConnection(portName string, packet *Packet) *connection {
+	if a.connections.entryCount >= a.config.MaxFlowCounterCount {
+		return nil
 	}
 	reversed := packet.Flow.Reverse()
 	c := &connection{replySelector: reversed.Selector(), echoIdentifier: packet.EchoIdentifier}

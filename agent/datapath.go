@@ -29,7 +29,8 @@ type Datapath interface {
 
 	// Drain calls done once, after every packet that had reached the switch before the call has been sent or
 	// discarded and its hooks have returned. That covers every queue: kernel receive buffers, shapers, reassembly
-	// and transmit. It need not wait for a packet that is known to carry another tag, nor for an unmarked one that is
+	// and transmit. It need not wait for a packet that is known to carry another tag, which none with the compact mark is,
+	// nor for an unmarked one that is
 	// not of Agent.ListCountedFlows(tag), except as Agent.KeepsFingerprints says. With AnyTag it checks that the datapath
 	// is running.
 	Drain(tag mark.Tag, done func())

@@ -45,7 +45,7 @@ func locatePacketFlow(packet *Packet) flowKey {
 }
 
 // flowCounter is a counter that was learned from a marked packet. Its value is the packet count of its slot. It lasts
-// as long as any trace that has one of its values in a record.
+// as long as any trace or held visit that has one of its values in a record.
 type flowCounter struct {
 	position   slotReference[flowCounter]
 	traceCount int
@@ -183,14 +183,18 @@ func (a *Agent) ensureFlowCounter(counted *flowCount, packet *Packet, mayCreate 
 
 func (a *Agent) releaseFlowCounters(t *trace) {
 	for _, use := range t.counterUses {
-		if use.counter == nil {
-			continue
-		}
-		if use.counter.traceCount--; use.counter.traceCount == 0 {
-			a.flowCounters.remove(use.counter.position)
+		if use.counter != nil {
+			a.releaseFlowCounter(use.counter)
 		}
 	}
 	t.counterUses = nil
+}
+
+func (a *Agent) releaseFlowCounter(counter *flowCounter) {
+	counter.traceCount--
+	if counter.traceCount == 0 {
+		a.flowCounters.remove(counter.position)
+	}
 }
 
 // prepareFlowReadings returns an empty reading for each flow counter of t. A counter that is learned during the drain

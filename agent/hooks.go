@@ -32,6 +32,9 @@ type Packet struct {
 	// IsCountedAsUnmarked is set for LeaveToTunnel of a packet that lost its mark, if the datapath reports the sent bytes in
 	// another call, as an unmarked packet. This call then only logs it.
 	IsCountedAsUnmarked bool
+	// HasCompactMark is set for ArriveFromTunnel if mark.IsCompactTTL is true of the outer TTL, and for LeaveToTunnel if the
+	// packet was sent with mark.CompactTTL. It is used only with Config.HasCompactMarks, and only without a 16-byte mark.
+	HasCompactMark bool
 	// EchoIdentifier is that of an ICMP or ICMPv6 echo request or reply, and 0 for any other packet. Behind a source NAT,
 	// it alone separates the pings of several clients.
 	EchoIdentifier uint16
@@ -131,6 +134,11 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 	if encodedMark != nil {
 		return a.logTunnelArrival(peer, link, encodedMark, packet)
 	}
+	if packet.HasCompactMark && a.config.HasCompactMarks {
+		if visit := a.arriveCompact(makeArrival(peer, link, packet), packet); visit.IsMarked() {
+			return visit
+		}
+	}
 	a.countRequested(tunnelEnd{peer: peer}, packet, false)
 	a.keepFingerprints(tunnelEnd{peer: peer}, packet, false)
 	if !a.flowCounters.isEmpty() {
@@ -142,6 +150,14 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 	return countEntry(&a.tunnelHopCounters, packet.Flow.Network, peer, packet)
 }
 
+func makeArrival(peer string, link pb.Link, packet *Packet) event {
+	arrival := event{kind: pb.EventKind_arrive, link: link, peer: peer, isAddressed: packet.IsAddressed}
+	if packet.ReceiveDelay >= receiveDelayThreshold {
+		arrival.receiveDelayExponent = uint8(bits.Len64(uint64(packet.ReceiveDelay / time.Millisecond)))
+	}
+	return arrival
+}
+
 func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, packet *Packet) Visit {
 	parsed, err := mark.Parse(encodedMark)
 	if err != nil || parsed.Tag == 0 {
@@ -150,10 +166,6 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 	}
 	a.keepFingerprints(tunnelEnd{peer: peer}, packet, true)
 	counted := a.countVisit(newVisit(nil, parsed), countingPoint{kind: pb.EventKind_arrive, peer: peer}, packet)
-	arrival := event{kind: pb.EventKind_arrive, link: link, peer: peer, isAddressed: packet.IsAddressed}
-	if packet.ReceiveDelay >= receiveDelayThreshold {
-		arrival.receiveDelayExponent = uint8(bits.Len64(uint64(packet.ReceiveDelay / time.Millisecond)))
-	}
 	a.lockForHook()
 	defer a.unlock()
 	t := a.traces[parsed.Tag]
@@ -164,7 +176,7 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 		return newVisit(nil, parsed)
 	}
 	visit := newVisit(t, parsed)
-	a.appendRecord(visit, arrival, counted, packet)
+	a.appendRecord(visit, makeArrival(peer, link, packet), counted, packet)
 	if parsed.Flush {
 		a.requestWatermark(t)
 	}
@@ -178,16 +190,20 @@ func (a *Agent) LeaveToTunnel(visit Visit, peer string, link pb.Link, sentMark [
 		visit.counts.toTunnel.Add(packet.getSegmentCount())
 	}
 	if !packet.IsCountedAsUnmarked {
-		a.countRequested(tunnelEnd{peer: peer, sent: true}, packet, sentMark != nil)
+		a.countRequested(tunnelEnd{peer: peer, sent: true}, packet, sentMark != nil || a.isSentCompact(visit, packet))
 	}
 	if !a.rings.isEmpty() && !packet.IsCountedAsUnmarked {
-		a.keepFingerprints(tunnelEnd{peer: peer, sent: true}, packet, sentMark != nil && isValidMark(sentMark))
+		a.keepFingerprints(tunnelEnd{peer: peer, sent: true}, packet, (sentMark != nil && isValidMark(sentMark)) || a.isSentCompact(visit, packet))
 	}
 	if visit.IsMarked() {
 		a.handleLeave(visit, peer, link, sentMark, packet)
 	} else if !a.flowCounters.isEmpty() {
 		a.countUnmarked(pb.EventKind_leave, peer, packet)
 	}
+}
+
+func (a *Agent) isSentCompact(visit Visit, packet *Packet) bool {
+	return packet.HasCompactMark && visit.IsMarked() && a.config.HasCompactMarks
 }
 
 func isValidMark(encodedMark []byte) bool {
@@ -198,13 +214,14 @@ func isValidMark(encodedMark []byte) bool {
 // handleLeave counts the leave of a marked packet to a tunnel or a port, and logs it if visit is logged.
 func (a *Agent) handleLeave(visit Visit, peer string, link pb.Link, sentMark []byte, packet *Packet) {
 	counted := a.countVisit(visit, countingPoint{kind: pb.EventKind_leave, peer: peer}, packet)
-	if visit.trace == nil {
+	if !visit.IsLogged() {
 		return
 	}
 	departure := event{kind: pb.EventKind_leave, link: link, peer: peer, isFlooded: packet.IsFlooded && link != pb.Link_vm_port}
 	if !departure.isAtPort() {
 		parsed, err := mark.Parse(sentMark)
-		departure.markMissing = err != nil || parsed != visit.computeNextMark()
+		departure.hasCompactMark = sentMark == nil && a.isSentCompact(visit, packet) && packet.getFingerprint() != 0
+		departure.markMissing = !departure.hasCompactMark && (err != nil || parsed != visit.computeNextMark())
 		departure.isRouted = !packet.IsFlooded && !packet.MayBeFlooded
 	}
 	a.logEvent(visit, departure, counted, packet)
@@ -215,7 +232,7 @@ func (a *Agent) handleLeave(visit Visit, peer string, link pb.Link, sentMark []b
 func (a *Agent) LeaveToPort(visit Visit, portName string, link pb.Link, packet *Packet) {
 	switch {
 	case packet.FragmentOffset != 0 || visit.fields&probeField != 0:
-	case visit.IsLogged() && a.config.ReportsDeliveriesFirst:
+	case visit.trace != nil && a.config.ReportsDeliveriesFirst:
 		a.followDelivery(visit.trace, portName, packet)
 	case !a.connections.isEmpty() || !a.requestCounters.isEmpty():
 		a.noteRequest(portName, packet)
@@ -241,7 +258,7 @@ func (a *Agent) DiscardAtPort(visit Visit, portName string, drop *Drop, packet *
 	if !a.discardCounters.isEmpty() && packet.FragmentOffset == 0 {
 		a.countDiscard(packet)
 	}
-	if visit.trace != nil {
+	if visit.IsLogged() {
 		a.logEvent(visit, event{kind: pb.EventKind_error, peer: portName, drop: *drop}, flowCount{}, packet)
 	}
 }
@@ -256,5 +273,9 @@ func (a *Agent) CountReceiveDrops(count uint64) {
 func (a *Agent) logEvent(visit Visit, logged event, counted flowCount, packet *Packet) {
 	a.lockForHook()
 	defer a.unlock()
+	if visit.IsCompact() {
+		a.holdOutcome(visit, logged, counted, packet)
+		return
+	}
 	a.appendRecord(visit, logged, counted, packet)
 }

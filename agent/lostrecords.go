@@ -36,6 +36,10 @@ func (a *Agent) DeclareUnknownOutcome(visit Visit, arrivalTime, lastTime time.Du
 	}
 	a.lock()
 	defer a.unlock()
+	if visit.IsCompact() {
+		a.declareUnknownCompactOutcome(a.held.byID[uint64(visit.tag)], arrivalTime, lastTime)
+		return
+	}
 	// A later epoch of the trace lacks the arrive.
 	if t := a.findGapTrace(visit.tag); t != nil {
 		a.appendGap(t, arrivalTime, lastTime, gapKind{lacksOnlyOutcomes: t == visit.trace, isUnobserved: true})

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -23,6 +24,10 @@ type outline struct {
 	// hasNewPrevious is set from the first arrival from a switch until the next record, so that one status reports both.
 	hasNewPrevious, hasDelivered bool
 	lossSignCount                int
+	// firstArrivalTime is that of the earliest arrive, if hasArrival is set.
+	hasArrival       bool
+	firstArrivalTime time.Duration
+	deliveryCount    uint32
 	// deliveries left for ports, and departures for tunnels.
 	deliveries, departures []departure
 	// The first two hop indexes that the switch has in the trace are followed: those of the flow and of its replies.
@@ -45,6 +50,9 @@ type packetSeries struct {
 
 // add follows one record, and reports whether the outline has changed.
 func (o *outline) add(logged *event, carried mark.Mark) bool {
+	if logged.isDelivery() && logged.fragmentOffset == 0 {
+		o.deliveryCount++
+	}
 	hadNewPrevious := o.hasNewPrevious
 	o.hasNewPrevious = logged.kind == pb.EventKind_arrive && !logged.isAtPort() && addNeighbor(&o.previousSwitchIDs, logged.peer)
 	return o.addOutcome(logged, carried) || hadNewPrevious
@@ -94,7 +102,7 @@ func setFlag(flag *bool) bool {
 }
 
 func (o *outline) describe(status *pb.HopStatus) {
-	status.HasDelivered, status.SuspectsLoss = o.hasDelivered, o.lossSignCount > 0
+	status.HasDelivered, status.DeliveryCount, status.SuspectsLoss = o.hasDelivered, o.deliveryCount, o.lossSignCount > 0
 	for _, switchID := range o.nextSwitchIDs {
 		status.NextSwitchIds = append(status.NextSwitchIds, sanitizeText(switchID))
 	}
@@ -128,13 +136,37 @@ func (o *outline) addDeparture(log *recordLog, added departure) bool {
 	return true
 }
 
-func (l *recordLog) describeDepartures(departures []departure) []*pb.Departure {
+func (o *outline) noteArrival(arrivalTime time.Duration) {
+	if !o.hasArrival || arrivalTime < o.firstArrivalTime {
+		o.hasArrival, o.firstArrivalTime = true, arrivalTime
+	}
+}
+
+// replaceVisitNumber gives packetID to the departure that a visit with visitNumber has just added, if it has.
+func (o *outline) replaceVisitNumber(visitNumber, packetID mark.PacketID) {
+	for _, listed := range [...][]departure{o.deliveries, o.departures} {
+		if lastIndex := len(listed) - 1; lastIndex >= 0 && listed[lastIndex].packetID == visitNumber {
+			listed[lastIndex].packetID = packetID
+		}
+	}
+}
+
+// describeDepartures returns those of departures that s reports.
+func (s *subscription) describeDepartures(departures []departure) []*pb.Departure {
 	var described []*pb.Departure
+	log := &s.trace.log
 	for _, listed := range departures {
-		described = append(described, &pb.Departure{
-			Peer: sanitizeText(l.events[listed.eventIndex].peer), Flow: l.flows[listed.flowIndex].Proto(), PacketId: uint32(listed.packetID),
-			EchoIdentifier: uint32(listed.echoIdentifier),
-		})
+		leave := &log.events[listed.eventIndex]
+		if !s.reports(leave) {
+			continue
+		}
+		message := &pb.Departure{
+			Peer: sanitizeText(leave.peer), Flow: log.flows[listed.flowIndex].Proto(), PacketId: uint32(listed.packetID), EchoIdentifier: uint32(listed.echoIdentifier),
+		}
+		if leave.hasCompactMark {
+			message.HasCompactMark, message.HopIndex, message.ArrivalTime = true, uint32(leave.hopIndex), int64(s.trace.outline.firstArrivalTime)
+		}
+		described = append(described, message)
 	}
 	return described
 }

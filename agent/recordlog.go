@@ -26,7 +26,7 @@ type event struct {
 	hopIndex                         uint8
 	receiveDelayExponent             uint8
 	markMissing, isFlooded, isRouted bool
-	isAddressed                      bool
+	isAddressed, hasCompactMark      bool
 	fragmentOffset, fragmentLength   uint16
 	link                             pb.Link
 	peer                             string
@@ -74,6 +74,9 @@ func (a *Agent) appendRecord(visit Visit, logged event, counted flowCount, packe
 			Time: cmp.Or(packet.Time, now), PacketID: visit.Mark().PacketID, Size: packet.Size, EventIndex: uint32(eventIndex), FlowIndex: uint32(flowIndex),
 			FlowCount: value, Fingerprint: recordFingerprint,
 		})
+		if logged.kind == pb.EventKind_arrive {
+			t.outline.noteArrival(cmp.Or(packet.Time, now))
+		}
 		isNewDeparture = t.outline.addDeparture(log, departure{uint32(eventIndex), uint32(flowIndex), visit.Mark().PacketID, packet.EchoIdentifier})
 	} else {
 		a.stats.DiscardedRecordCount++
@@ -87,7 +90,7 @@ func (a *Agent) appendRecord(visit Visit, logged event, counted flowCount, packe
 		a.publishStatus(t)
 	}
 	for _, subscription := range t.subscriptions {
-		if isNewDeparture && ((logged.isAtPort() && subscription.reportsDeliveries) || (!logged.isAtPort() && subscription.reportsDepartures)) {
+		if isNewDeparture && subscription.reports(&logged) {
 			subscription.queueStatus()
 		}
 		subscription.scheduleFlush()

@@ -89,9 +89,6 @@ func parseLog(chunks []*chunk) (log recordLog, isValid bool) {
 			if table = append(table, part...); part != nil || log.records.count == log.nextSequence {
 				continue
 			}
-			if record.PacketID > mark.MaxPacketID {
-				return recordLog{}, false
-			}
 			log.records.count++
 			tableSize, eventCount, flowCount = len(table), max(eventCount, uint64(record.EventIndex)+1), max(flowCount, uint64(record.FlowIndex)+1)
 		}
@@ -119,7 +116,8 @@ func decodeEvent(message *pb.Event) event {
 	drop := message.GetDrop()
 	return event{
 		kind: message.GetKind(), hopIndex: uint8(message.GetHopIndex()), link: message.GetLink(), peer: message.GetPeer(),
-		markMissing: message.GetMarkMissing(), isFlooded: message.GetIsFlooded(), receiveDelayExponent: uint8(message.GetReceiveDelayExponent()),
+		markMissing: message.GetMarkMissing() && !message.GetHasCompactMark(), hasCompactMark: message.GetHasCompactMark(),
+		isFlooded: message.GetIsFlooded(), receiveDelayExponent: uint8(message.GetReceiveDelayExponent()),
 		isAddressed: message.GetIsAddressed(),
 		isRouted:    message.GetIsRouted(), fragmentOffset: uint16(message.GetFragmentOffset()), fragmentLength: uint16(message.GetFragmentLength()),
 		drop: Drop{

@@ -83,16 +83,42 @@ func (t *trace) findOrAddDeliveryPort(name string) *deliveryPort {
 func (a *Agent) followDelivery(t *trace, portName string, packet *Packet) {
 	a.lockForHook()
 	defer a.unlock()
+	c := a.noteRequest(portName, packet)
+	if a.awaitsReplies(t, portName, packet) {
+		a.watchConnection(t.findOrAddDeliveryPort(portName), c, packet)
+	}
+}
+
+// followCompactDelivery is followDelivery for a packet that has been counted as a request. isReplay is set if it left in the
+// past, so that its replies may have passed unseen.
+func (a *Agent) followCompactDelivery(t *trace, portName string, packet *Packet, isReplay bool) {
+	if !a.awaitsReplies(t, portName, packet) {
+		return
+	}
+	port := t.findOrAddDeliveryPort(portName)
+	a.watchConnection(port, a.findConnection(portName, packet), packet)
+	if isReplay {
+		port.replyPorts = ^uint64(0)
+	}
+}
+
+// awaitsReplies reports whether t follows the replies to packet, which leaves for portName.
+func (a *Agent) awaitsReplies(t *trace, portName string, packet *Packet) bool {
 	reversed := packet.Flow.Reverse()
 	isReply := slices.ContainsFunc(t.samplers, func(s *sampler) bool {
 		return s.follower == nil && !s.countsOnly && s.portName == portName && s.selector.Matches(&reversed)
 	})
-	if isReply || t.ignoresReplies || t.removed.Load() || a.closed {
-		a.noteRequest(portName, packet)
-		return
+	return !isReply && !t.ignoresReplies && !t.removed.Load() && !a.closed
+}
+
+// watchConnection watches c, the connection of the marked packet that leaves for port. If c is nil, it adds one.
+func (a *Agent) watchConnection(port *deliveryPort, c *connection, packet *Packet) {
+	if c == nil {
+		c = a.addConnection(port.name, packet)
 	}
-	port, c, now := t.findOrAddDeliveryPort(portName), a.findOrAddConnection(portName, packet), a.now()
-	if port.deliveryCount++; c == nil {
+	now := a.now()
+	port.deliveryCount++
+	if c == nil {
 		port.replyPorts = ^uint64(0)
 		return
 	}

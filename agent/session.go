@@ -169,6 +169,7 @@ func (s *Session) subscribe(request *pb.Subscribe, verified verifiedGrants, port
 	for _, counter := range request.GetCounters() {
 		a.applyCounter(t, counter)
 	}
+	a.applyClaims(t, request)
 	current.queueStatus()
 }
 
@@ -252,7 +253,8 @@ func (s *Session) takeStatuses() []*pb.HopStatus {
 		if next := popFirst(&s.statusQueue); !next.trace.removed.Load() {
 			status := next.takeStatus()
 			statuses = append(statuses, status)
-			entryCount += len(status.GetNextSwitchIds()) + len(status.GetPreviousSwitchIds()) + len(status.GetDeliveries()) + len(status.GetDepartures()) + len(status.GetLiveCounters())
+			entryCount += len(status.GetNextSwitchIds()) + len(status.GetPreviousSwitchIds()) + len(status.GetDeliveries()) + len(status.GetDepartures()) +
+				len(status.GetLiveCounters()) + len(status.GetClaims())
 		} else {
 			s.agent.yield()
 		}

@@ -49,6 +49,14 @@ func (s *subscription) queueStatus() {
 	}
 }
 
+// reports is true if the statuses of s list a departure with the event leave.
+func (s *subscription) reports(leave *event) bool {
+	if leave.isAtPort() {
+		return s.reportsDeliveries
+	}
+	return s.reportsDepartures || leave.hasCompactMark
+}
+
 func (s *subscription) queueBatch() {
 	if !s.batchQueued {
 		s.batchQueued = true
@@ -84,12 +92,7 @@ func (s *subscription) takeStatus() *pb.HopStatus {
 	}
 	a.describeTrace(s.trace, status, now)
 	status.EndedEpochs = a.describeEndedEpochs(s.trace.tag)
-	if s.reportsDeliveries {
-		status.Deliveries = s.trace.log.describeDepartures(s.trace.outline.deliveries)
-	}
-	if s.reportsDepartures {
-		status.Departures = s.trace.log.describeDepartures(s.trace.outline.departures)
-	}
+	status.Deliveries, status.Departures = s.describeDepartures(s.trace.outline.deliveries), s.describeDepartures(s.trace.outline.departures)
 	return status
 }
 

@@ -41,6 +41,7 @@ type trace struct {
 	hopCounters   []hopCounter
 	counterUses   []counterUse
 	fingerprints  traceFingerprints
+	claims        traceClaims
 	subscriptions []*subscription
 	deliveryPorts []*deliveryPort
 	// ignoresReplies is set once a collector has subscribed without asking for deliveries.
@@ -205,6 +206,7 @@ func (a *Agent) stopTrace(t *trace, released bool) {
 	a.releaseFlowCounters(t)
 	a.releaseFingerprints(t)
 	t.releaseHopCounters()
+	t.releaseClaims()
 	a.removeDeliveryPorts(t)
 	if a.config.ArmPerTrace {
 		a.uninstallRule(t.logRule)
@@ -223,6 +225,7 @@ func (a *Agent) describeTrace(t *trace, status *pb.HopStatus, now time.Duration)
 	}
 	t.outline.describe(status)
 	status.HasFingerprints, status.PendingRingCount = a.config.HasFingerprints, t.fingerprints.countPendingRings()
+	status.HasCompactMarks, status.Claims = a.config.HasCompactMarks, t.describeClaims()
 	status.DeliveryGapCount = t.deliveryWatch.gapCount
 	// A damaged mark may be of t. Only a watermark tells, and the collector asks a switch without records for none.
 	status.SuspectsLoss = status.GetSuspectsLoss() ||

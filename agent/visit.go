@@ -7,6 +7,8 @@ const (
 	hopIndexShift = 16
 	probeField    = 1 << 24
 	flushField    = 1 << 25
+	// With compactField, Visit.tag is the ID of a held visit.
+	compactField = 1 << 26
 )
 
 // Visit is one passage of a packet through the switch. The datapath keeps it with the packet, and with each copy or
@@ -35,21 +37,27 @@ func newVisit(logged *trace, carried mark.Mark) Visit {
 // IsMarked reports whether the packet has a valid mark.
 func (v Visit) IsMarked() bool { return v.tag != 0 }
 
+// IsCompact reports whether the packet arrived with the compact mark. It can leave with no other.
+func (v Visit) IsCompact() bool { return v.fields&compactField != 0 }
+
 // IsCounted reports whether the packet is unmarked, and a hop counter expects its Visit at a Leave hook.
 func (v Visit) IsCounted() bool { return v.counts != nil }
 
-// Mark returns the packet's mark, with the hop index of this switch.
+// Mark returns the packet's mark, with the hop index of this switch. That of a compact mark is zero.
 func (v Visit) Mark() mark.Mark {
+	if v.IsCompact() {
+		return mark.Mark{}
+	}
 	return mark.Mark{
 		Tag: v.tag, PacketID: mark.PacketID(v.fields), HopIndex: uint8(v.fields >> hopIndexShift),
 		Probe: v.fields&probeField != 0, Flush: v.fields&flushField != 0,
 	}
 }
 
-// IsLogged reports whether the switch was armed for the packet when it arrived.
-func (v Visit) IsLogged() bool { return v.trace != nil }
+// IsLogged reports whether the switch was armed for the packet when it arrived. With the compact mark it always is.
+func (v Visit) IsLogged() bool { return v.trace != nil || v.IsCompact() }
 
-// Epoch returns the epoch in which the visit is logged, or 0 if it is not or that epoch has ended.
+// Epoch returns the epoch in which the visit is logged, or 0 if it is not, that epoch has ended or the mark is compact.
 func (v Visit) Epoch() uint64 {
 	if v.trace == nil || v.trace.removed.Load() {
 		return 0
@@ -57,10 +65,10 @@ func (v Visit) Epoch() uint64 {
 	return v.trace.epoch
 }
 
-// AppendMark appends the mark for the next hop to buffer. It appends nothing if the packet is unmarked or has
-// reached mark.MaxHopIndex.
+// AppendMark appends the mark for the next hop to buffer. It appends nothing if the packet is unmarked, has the
+// compact mark or has reached mark.MaxHopIndex.
 func (v Visit) AppendMark(buffer []byte) []byte {
-	if !v.IsMarked() || v.Mark().HopIndex == mark.MaxHopIndex {
+	if !v.IsMarked() || v.IsCompact() || v.Mark().HopIndex == mark.MaxHopIndex {
 		return buffer
 	}
 	return v.computeNextMark().Append(buffer)

@@ -56,6 +56,7 @@ func (a *Agent) finishWatermark(t *trace, watermark *pb.Watermark) {
 	if t.removed.Load() {
 		return
 	}
+	a.declareLostOutcomes(t)
 	watermark.RecordCount = t.log.nextSequence
 	a.receiveDrops.describeDrops(watermark, t.initialReceiveDropCount)
 	corruptMarksSince := max(t.startTime, a.startTime, a.now()-maxTraceAge)

@@ -115,7 +115,7 @@ func ValidateBatch(batch *pb.RecordBatch) error {
 	for row := range recordCount {
 		sequence += uint64(batch.SequenceDeltas[row])
 		if (row > 0 && batch.SequenceDeltas[row] == 0) || sequence >= math.MaxUint32 ||
-			batch.PacketIds[row] > uint32(mark.MaxPacketID) || batch.Sizes[row] > math.MaxUint16 ||
+			batch.PacketIds[row] > uint32(mark.LastVisitNumber) || batch.Sizes[row] > math.MaxUint16 ||
 			int(batch.EventIndexes[row]) >= len(batch.Events) || int(batch.FlowIndexes[row]) >= len(batch.Flows) {
 			return fmt.Errorf("%w: row %d has a value out of range", ErrMalformedBatch, row)
 		}

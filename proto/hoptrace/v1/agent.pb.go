@@ -177,8 +177,11 @@ type Subscribe struct {
 	FingerprintQueries []*FingerprintQuery `protobuf:"bytes,15,rep,name=fingerprint_queries,json=fingerprintQueries,proto3" json:"fingerprint_queries,omitempty"`
 	// CommittedGrants, signed by a controller. It is left out once HopStatus.verified_grant_count covers the agent's grants.
 	CommittedGrants *SignedMessage `protobuf:"bytes,70,opt,name=committed_grants,json=committedGrants,proto3" json:"committed_grants,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Adds claims, which last as long as the epoch. They are void unless claim_epoch is the hop's current epoch and it is armed.
+	Claims        []*Claim `protobuf:"bytes,130,rep,name=claims,proto3" json:"claims,omitempty"`
+	ClaimEpoch    uint64   `protobuf:"fixed64,131,opt,name=claim_epoch,json=claimEpoch,proto3" json:"claim_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -321,6 +324,20 @@ func (x *Subscribe) GetCommittedGrants() *SignedMessage {
 		return x.CommittedGrants
 	}
 	return nil
+}
+
+func (x *Subscribe) GetClaims() []*Claim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *Subscribe) GetClaimEpoch() uint64 {
+	if x != nil {
+		return x.ClaimEpoch
+	}
+	return 0
 }
 
 // Sampler marks packets that enter the switch at port and match selector.
@@ -732,6 +749,169 @@ func (x *FingerprintQuery) GetEnd() int64 {
 	return 0
 }
 
+// Claim makes a trace log the packets of a flow that arrive with the compact mark, which names no trace. An agent with
+// HopStatus.has_compact_marks holds the visits of such packets, so a claim also covers earlier ones. Their records have a visit
+// number in place of a packet ID, and may be those of another trace's packets. A claim starts the fingerprint ring of its flow.
+type Claim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Opaque to the agent. It is equal for claims with the same peer and flow, also across collectors.
+	ClaimId uint64 `protobuf:"fixed64,1,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	// The switch that sends the packets. If it is empty, any switch does.
+	Peer string `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	// An absent port matches any port, and an address may be a prefix. A later fragment matches by its addresses.
+	Flow *NetworkFlow `protobuf:"bytes,3,opt,name=flow,proto3" json:"flow,omitempty"`
+	// The earliest arrival, on the agent's clock. A later request may lower it.
+	Since int64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	// For the events and the departures of the visits. They steer the collector, which replaces them in the evidence.
+	HopIndex      uint32 `protobuf:"varint,5,opt,name=hop_index,json=hopIndex,proto3" json:"hop_index,omitempty"`
+	PacketId      uint32 `protobuf:"varint,6,opt,name=packet_id,json=packetId,proto3" json:"packet_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Claim) GetClaimId() uint64 {
+	if x != nil {
+		return x.ClaimId
+	}
+	return 0
+}
+
+func (x *Claim) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *Claim) GetFlow() *NetworkFlow {
+	if x != nil {
+		return x.Flow
+	}
+	return nil
+}
+
+func (x *Claim) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Claim) GetHopIndex() uint32 {
+	if x != nil {
+		return x.HopIndex
+	}
+	return 0
+}
+
+func (x *Claim) GetPacketId() uint32 {
+	if x != nil {
+		return x.PacketId
+	}
+	return 0
+}
+
+// ClaimStatus confirms a Claim.
+type ClaimStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ClaimId uint64                 `protobuf:"fixed64,1,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	Since   int64                  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	// Each packet of the claim that arrived from this time on has a record or lies in a gap.
+	CompleteSince int64 `protobuf:"varint,3,opt,name=complete_since,json=completeSince,proto3" json:"complete_since,omitempty"`
+	// A watermark covers the packets of the claim only if its record_count is at least this.
+	RecordCount   uint32 `protobuf:"varint,4,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimStatus) Reset() {
+	*x = ClaimStatus{}
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimStatus) ProtoMessage() {}
+
+func (x *ClaimStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimStatus.ProtoReflect.Descriptor instead.
+func (*ClaimStatus) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ClaimStatus) GetClaimId() uint64 {
+	if x != nil {
+		return x.ClaimId
+	}
+	return 0
+}
+
+func (x *ClaimStatus) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *ClaimStatus) GetCompleteSince() int64 {
+	if x != nil {
+		return x.CompleteSince
+	}
+	return 0
+}
+
+func (x *ClaimStatus) GetRecordCount() uint32 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
 // Fetch asks for the unsent records of a subscribed tag, and a new watermark.
 type Fetch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -746,7 +926,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +938,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +951,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fetch) GetTag() uint64 {
@@ -809,7 +989,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +1001,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +1014,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Release) GetTag() uint64 {
@@ -902,6 +1082,9 @@ type HopStatus struct {
 	HasFingerprints bool `protobuf:"varint,25,opt,name=has_fingerprints,json=hasFingerprints,proto3" json:"has_fingerprints,omitempty"`
 	// The switch logs, or declares a gap for, a probe that arrives with the protocol type of probes, and sends none with another.
 	AcceptsProbeProtocol bool `protobuf:"varint,27,opt,name=accepts_probe_protocol,json=acceptsProbeProtocol,proto3" json:"accepts_probe_protocol,omitempty"`
+	// The switch reads the compact mark, and the agent supports Subscribe.claims.
+	HasCompactMarks bool           `protobuf:"varint,130,opt,name=has_compact_marks,json=hasCompactMarks,proto3" json:"has_compact_marks,omitempty"`
+	Claims          []*ClaimStatus `protobuf:"bytes,131,rep,name=claims,proto3" json:"claims,omitempty"`
 	// The trace's fingerprint rings whose rules the datapath is still installing. It is no evidence.
 	PendingRingCount uint32 `protobuf:"varint,26,opt,name=pending_ring_count,json=pendingRingCount,proto3" json:"pending_ring_count,omitempty"`
 	// The switches that marked packets have left for.
@@ -919,7 +1102,10 @@ type HopStatus struct {
 	// On request: the first marked packet of each tuple that has left for a port, and for a tunnel. Beyond 32 tuples, a list
 	// has only the first packet for each port, and for each next switch and pair of addresses.
 	Deliveries []*Departure `protobuf:"bytes,22,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
+	// Departures with the compact mark are listed and reported without a request.
 	Departures []*Departure `protobuf:"bytes,23,rep,name=departures,proto3" json:"departures,omitempty"`
+	// The marked packets that have left for a port. It shows a loss behind the compact mark, where no hop sees a skipped packet ID.
+	DeliveryCount uint32 `protobuf:"varint,132,opt,name=delivery_count,json=deliveryCount,proto3" json:"delivery_count,omitempty"`
 	// The highest CommittedGrants.grant_count that the epoch has verified. It is present if the agent takes only signed grants.
 	VerifiedGrantCount *uint32 `protobuf:"varint,70,opt,name=verified_grant_count,json=verifiedGrantCount,proto3,oneof" json:"verified_grant_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -928,7 +1114,7 @@ type HopStatus struct {
 
 func (x *HopStatus) Reset() {
 	*x = HopStatus{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1126,7 @@ func (x *HopStatus) String() string {
 func (*HopStatus) ProtoMessage() {}
 
 func (x *HopStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1139,7 @@ func (x *HopStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopStatus.ProtoReflect.Descriptor instead.
 func (*HopStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HopStatus) GetTag() uint64 {
@@ -1124,6 +1310,20 @@ func (x *HopStatus) GetAcceptsProbeProtocol() bool {
 	return false
 }
 
+func (x *HopStatus) GetHasCompactMarks() bool {
+	if x != nil {
+		return x.HasCompactMarks
+	}
+	return false
+}
+
+func (x *HopStatus) GetClaims() []*ClaimStatus {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 func (x *HopStatus) GetPendingRingCount() uint32 {
 	if x != nil {
 		return x.PendingRingCount
@@ -1187,6 +1387,13 @@ func (x *HopStatus) GetDepartures() []*Departure {
 	return nil
 }
 
+func (x *HopStatus) GetDeliveryCount() uint32 {
+	if x != nil {
+		return x.DeliveryCount
+	}
+	return 0
+}
+
 func (x *HopStatus) GetVerifiedGrantCount() uint32 {
 	if x != nil && x.VerifiedGrantCount != nil {
 		return *x.VerifiedGrantCount
@@ -1202,13 +1409,17 @@ type Departure struct {
 	PacketId uint32       `protobuf:"varint,3,opt,name=packet_id,json=packetId,proto3" json:"packet_id,omitempty"`
 	// In a delivery: that of an ICMP echo message, or 0. Each identifier of a tuple has a delivery of its own.
 	EchoIdentifier uint32 `protobuf:"varint,4,opt,name=echo_identifier,json=echoIdentifier,proto3" json:"echo_identifier,omitempty"`
+	// The packet left with the compact mark. It had arrived at this hop, whose index is hop_index, at arrival_time or later.
+	HasCompactMark bool   `protobuf:"varint,130,opt,name=has_compact_mark,json=hasCompactMark,proto3" json:"has_compact_mark,omitempty"`
+	HopIndex       uint32 `protobuf:"varint,131,opt,name=hop_index,json=hopIndex,proto3" json:"hop_index,omitempty"`
+	ArrivalTime    int64  `protobuf:"varint,132,opt,name=arrival_time,json=arrivalTime,proto3" json:"arrival_time,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1431,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1444,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Departure) GetPeer() string {
@@ -1264,6 +1475,27 @@ func (x *Departure) GetEchoIdentifier() uint32 {
 	return 0
 }
 
+func (x *Departure) GetHasCompactMark() bool {
+	if x != nil {
+		return x.HasCompactMark
+	}
+	return false
+}
+
+func (x *Departure) GetHopIndex() uint32 {
+	if x != nil {
+		return x.HopIndex
+	}
+	return 0
+}
+
+func (x *Departure) GetArrivalTime() int64 {
+	if x != nil {
+		return x.ArrivalTime
+	}
+	return 0
+}
+
 // EndedEpoch is an epoch that ended with its agent or its lease. Only the latter has a watermark, which follows its last record.
 type EndedEpoch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1283,7 +1515,7 @@ type EndedEpoch struct {
 
 func (x *EndedEpoch) Reset() {
 	*x = EndedEpoch{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1527,7 @@ func (x *EndedEpoch) String() string {
 func (*EndedEpoch) ProtoMessage() {}
 
 func (x *EndedEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1540,7 @@ func (x *EndedEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedEpoch.ProtoReflect.Descriptor instead.
 func (*EndedEpoch) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EndedEpoch) GetEpoch() uint64 {
@@ -1366,7 +1598,7 @@ type CommittedGrants struct {
 
 func (x *CommittedGrants) Reset() {
 	*x = CommittedGrants{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1610,7 @@ func (x *CommittedGrants) String() string {
 func (*CommittedGrants) ProtoMessage() {}
 
 func (x *CommittedGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1623,7 @@ func (x *CommittedGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedGrants.ProtoReflect.Descriptor instead.
 func (*CommittedGrants) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommittedGrants) GetTag() uint64 {
@@ -1428,7 +1660,7 @@ type CommittedSampler struct {
 
 func (x *CommittedSampler) Reset() {
 	*x = CommittedSampler{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1672,7 @@ func (x *CommittedSampler) String() string {
 func (*CommittedSampler) ProtoMessage() {}
 
 func (x *CommittedSampler) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1685,7 @@ func (x *CommittedSampler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedSampler.ProtoReflect.Descriptor instead.
 func (*CommittedSampler) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommittedSampler) GetSwitchId() string {
@@ -1496,7 +1728,7 @@ type UsageReceipt struct {
 
 func (x *UsageReceipt) Reset() {
 	*x = UsageReceipt{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1740,7 @@ func (x *UsageReceipt) String() string {
 func (*UsageReceipt) ProtoMessage() {}
 
 func (x *UsageReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1753,7 @@ func (x *UsageReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReceipt.ProtoReflect.Descriptor instead.
 func (*UsageReceipt) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UsageReceipt) GetTag() uint64 {
@@ -1556,7 +1788,7 @@ type FinalUsage struct {
 
 func (x *FinalUsage) Reset() {
 	*x = FinalUsage{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1800,7 @@ func (x *FinalUsage) String() string {
 func (*FinalUsage) ProtoMessage() {}
 
 func (x *FinalUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1813,7 @@ func (x *FinalUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalUsage.ProtoReflect.Descriptor instead.
 func (*FinalUsage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FinalUsage) GetSamplerId() uint64 {
@@ -1613,7 +1845,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x0f_connection_age\"v\n" +
 	"\fAgentMessage\x122\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x16.hoptrace.v1.HopStatusR\bstatuses\x122\n" +
-	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\"\xce\x05\n" +
+	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\"\x9d\x06\n" +
 	"\tSubscribe\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1b\n" +
 	"\tdriver_id\x18\x02 \x01(\x06R\bdriverId\x12!\n" +
@@ -1631,7 +1863,10 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\frecord_limit\x18\f \x01(\rR\vrecordLimit\x12G\n" +
 	"\x12fingerprint_scopes\x18\x0e \x03(\v2\x18.hoptrace.v1.NetworkFlowR\x11fingerprintScopes\x12N\n" +
 	"\x13fingerprint_queries\x18\x0f \x03(\v2\x1d.hoptrace.v1.FingerprintQueryR\x12fingerprintQueries\x12E\n" +
-	"\x10committed_grants\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\x0fcommittedGrantsJ\x04\b(\x10)\"\xf6\x05\n" +
+	"\x10committed_grants\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\x0fcommittedGrants\x12+\n" +
+	"\x06claims\x18\x82\x01 \x03(\v2\x12.hoptrace.v1.ClaimR\x06claims\x12 \n" +
+	"\vclaim_epoch\x18\x83\x01 \x01(\x06R\n" +
+	"claimEpochJ\x04\b(\x10)\"\xf6\x05\n" +
 	"\aSampler\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12\x12\n" +
@@ -1675,7 +1910,19 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x04flow\x18\x04 \x01(\v2\x18.hoptrace.v1.NetworkFlowR\x04flow\x12 \n" +
 	"\vfingerprint\x18\x05 \x01(\aR\vfingerprint\x12\x14\n" +
 	"\x05start\x18\x06 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\a \x01(\x03R\x03end\"e\n" +
+	"\x03end\x18\a \x01(\x03R\x03end\"\xb4\x01\n" +
+	"\x05Claim\x12\x19\n" +
+	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\x12\x12\n" +
+	"\x04peer\x18\x02 \x01(\tR\x04peer\x12,\n" +
+	"\x04flow\x18\x03 \x01(\v2\x18.hoptrace.v1.NetworkFlowR\x04flow\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\x12\x1b\n" +
+	"\thop_index\x18\x05 \x01(\rR\bhopIndex\x12\x1b\n" +
+	"\tpacket_id\x18\x06 \x01(\rR\bpacketId\"\x88\x01\n" +
+	"\vClaimStatus\x12\x19\n" +
+	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\x12%\n" +
+	"\x0ecomplete_since\x18\x03 \x01(\x03R\rcompleteSince\x12!\n" +
+	"\frecord_count\x18\x04 \x01(\rR\vrecordCount\"e\n" +
 	"\x05Fetch\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12!\n" +
 	"\fresend_epoch\x18\x02 \x01(\x06R\vresendEpoch\x12'\n" +
@@ -1684,7 +1931,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\xa1\v\n" +
+	"\x14_stored_record_count\"\xa9\f\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1714,7 +1961,9 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\vcounts_hops\x18d \x01(\bR\n" +
 	"countsHops\x12)\n" +
 	"\x10has_fingerprints\x18\x19 \x01(\bR\x0fhasFingerprints\x124\n" +
-	"\x16accepts_probe_protocol\x18\x1b \x01(\bR\x14acceptsProbeProtocol\x12,\n" +
+	"\x16accepts_probe_protocol\x18\x1b \x01(\bR\x14acceptsProbeProtocol\x12+\n" +
+	"\x11has_compact_marks\x18\x82\x01 \x01(\bR\x0fhasCompactMarks\x121\n" +
+	"\x06claims\x18\x83\x01 \x03(\v2\x18.hoptrace.v1.ClaimStatusR\x06claims\x12,\n" +
 	"\x12pending_ring_count\x18\x1a \x01(\rR\x10pendingRingCount\x12&\n" +
 	"\x0fnext_switch_ids\x18\x10 \x03(\tR\rnextSwitchIds\x12#\n" +
 	"\rhas_delivered\x18\x11 \x01(\bR\fhasDelivered\x12#\n" +
@@ -1727,14 +1976,18 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"deliveries\x126\n" +
 	"\n" +
 	"departures\x18\x17 \x03(\v2\x16.hoptrace.v1.DepartureR\n" +
-	"departures\x125\n" +
+	"departures\x12&\n" +
+	"\x0edelivery_count\x18\x84\x01 \x01(\rR\rdeliveryCount\x125\n" +
 	"\x14verified_grant_count\x18F \x01(\rH\x00R\x12verifiedGrantCount\x88\x01\x01B\x17\n" +
-	"\x15_verified_grant_countJ\x04\bZ\x10[\"\x93\x01\n" +
+	"\x15_verified_grant_countJ\x04\bZ\x10[\"\x80\x02\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12,\n" +
 	"\x04flow\x18\x02 \x01(\v2\x18.hoptrace.v1.NetworkFlowR\x04flow\x12\x1b\n" +
 	"\tpacket_id\x18\x03 \x01(\rR\bpacketId\x12'\n" +
-	"\x0fecho_identifier\x18\x04 \x01(\rR\x0eechoIdentifier\"\xf7\x01\n" +
+	"\x0fecho_identifier\x18\x04 \x01(\rR\x0eechoIdentifier\x12)\n" +
+	"\x10has_compact_mark\x18\x82\x01 \x01(\bR\x0ehasCompactMark\x12\x1c\n" +
+	"\thop_index\x18\x83\x01 \x01(\rR\bhopIndex\x12\"\n" +
+	"\farrival_time\x18\x84\x01 \x01(\x03R\varrivalTime\"\xf7\x01\n" +
 	"\n" +
 	"EndedEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12!\n" +
@@ -1779,7 +2032,7 @@ func file_hoptrace_v1_agent_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_agent_proto_rawDescData
 }
 
-var file_hoptrace_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_hoptrace_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_hoptrace_v1_agent_proto_goTypes = []any{
 	(*CollectorMessage)(nil), // 0: hoptrace.v1.CollectorMessage
 	(*AgentMessage)(nil),     // 1: hoptrace.v1.AgentMessage
@@ -1787,59 +2040,64 @@ var file_hoptrace_v1_agent_proto_goTypes = []any{
 	(*Sampler)(nil),          // 3: hoptrace.v1.Sampler
 	(*Counter)(nil),          // 4: hoptrace.v1.Counter
 	(*FingerprintQuery)(nil), // 5: hoptrace.v1.FingerprintQuery
-	(*Fetch)(nil),            // 6: hoptrace.v1.Fetch
-	(*Release)(nil),          // 7: hoptrace.v1.Release
-	(*HopStatus)(nil),        // 8: hoptrace.v1.HopStatus
-	(*Departure)(nil),        // 9: hoptrace.v1.Departure
-	(*EndedEpoch)(nil),       // 10: hoptrace.v1.EndedEpoch
-	(*CommittedGrants)(nil),  // 11: hoptrace.v1.CommittedGrants
-	(*CommittedSampler)(nil), // 12: hoptrace.v1.CommittedSampler
-	(*UsageReceipt)(nil),     // 13: hoptrace.v1.UsageReceipt
-	(*FinalUsage)(nil),       // 14: hoptrace.v1.FinalUsage
-	(*RecordBatch)(nil),      // 15: hoptrace.v1.RecordBatch
-	(*NetworkFlow)(nil),      // 16: hoptrace.v1.NetworkFlow
-	(*SignedMessage)(nil),    // 17: hoptrace.v1.SignedMessage
-	(*Flow)(nil),             // 18: hoptrace.v1.Flow
-	(*Range)(nil),            // 19: hoptrace.v1.Range
-	(*PacketFilter)(nil),     // 20: hoptrace.v1.PacketFilter
-	(ArmState)(0),            // 21: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),    // 22: hoptrace.v1.SamplerStatus
+	(*Claim)(nil),            // 6: hoptrace.v1.Claim
+	(*ClaimStatus)(nil),      // 7: hoptrace.v1.ClaimStatus
+	(*Fetch)(nil),            // 8: hoptrace.v1.Fetch
+	(*Release)(nil),          // 9: hoptrace.v1.Release
+	(*HopStatus)(nil),        // 10: hoptrace.v1.HopStatus
+	(*Departure)(nil),        // 11: hoptrace.v1.Departure
+	(*EndedEpoch)(nil),       // 12: hoptrace.v1.EndedEpoch
+	(*CommittedGrants)(nil),  // 13: hoptrace.v1.CommittedGrants
+	(*CommittedSampler)(nil), // 14: hoptrace.v1.CommittedSampler
+	(*UsageReceipt)(nil),     // 15: hoptrace.v1.UsageReceipt
+	(*FinalUsage)(nil),       // 16: hoptrace.v1.FinalUsage
+	(*RecordBatch)(nil),      // 17: hoptrace.v1.RecordBatch
+	(*NetworkFlow)(nil),      // 18: hoptrace.v1.NetworkFlow
+	(*SignedMessage)(nil),    // 19: hoptrace.v1.SignedMessage
+	(*Flow)(nil),             // 20: hoptrace.v1.Flow
+	(*Range)(nil),            // 21: hoptrace.v1.Range
+	(*PacketFilter)(nil),     // 22: hoptrace.v1.PacketFilter
+	(ArmState)(0),            // 23: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),    // 24: hoptrace.v1.SamplerStatus
 }
 var file_hoptrace_v1_agent_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.CollectorMessage.subscribes:type_name -> hoptrace.v1.Subscribe
-	6,  // 1: hoptrace.v1.CollectorMessage.fetches:type_name -> hoptrace.v1.Fetch
-	7,  // 2: hoptrace.v1.CollectorMessage.releases:type_name -> hoptrace.v1.Release
-	8,  // 3: hoptrace.v1.AgentMessage.statuses:type_name -> hoptrace.v1.HopStatus
-	15, // 4: hoptrace.v1.AgentMessage.batches:type_name -> hoptrace.v1.RecordBatch
+	8,  // 1: hoptrace.v1.CollectorMessage.fetches:type_name -> hoptrace.v1.Fetch
+	9,  // 2: hoptrace.v1.CollectorMessage.releases:type_name -> hoptrace.v1.Release
+	10, // 3: hoptrace.v1.AgentMessage.statuses:type_name -> hoptrace.v1.HopStatus
+	17, // 4: hoptrace.v1.AgentMessage.batches:type_name -> hoptrace.v1.RecordBatch
 	3,  // 5: hoptrace.v1.Subscribe.samplers:type_name -> hoptrace.v1.Sampler
 	4,  // 6: hoptrace.v1.Subscribe.counters:type_name -> hoptrace.v1.Counter
-	16, // 7: hoptrace.v1.Subscribe.fingerprint_scopes:type_name -> hoptrace.v1.NetworkFlow
+	18, // 7: hoptrace.v1.Subscribe.fingerprint_scopes:type_name -> hoptrace.v1.NetworkFlow
 	5,  // 8: hoptrace.v1.Subscribe.fingerprint_queries:type_name -> hoptrace.v1.FingerprintQuery
-	17, // 9: hoptrace.v1.Subscribe.committed_grants:type_name -> hoptrace.v1.SignedMessage
-	18, // 10: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
-	19, // 11: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
-	20, // 12: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
-	16, // 13: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
-	20, // 14: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
-	16, // 15: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
-	21, // 16: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
-	22, // 17: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
-	10, // 18: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
-	4,  // 19: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
-	9,  // 20: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
-	9,  // 21: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
-	16, // 22: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
-	17, // 23: hoptrace.v1.EndedEpoch.receipt:type_name -> hoptrace.v1.SignedMessage
-	12, // 24: hoptrace.v1.CommittedGrants.samplers:type_name -> hoptrace.v1.CommittedSampler
-	3,  // 25: hoptrace.v1.CommittedSampler.selection:type_name -> hoptrace.v1.Sampler
-	19, // 26: hoptrace.v1.CommittedSampler.grants:type_name -> hoptrace.v1.Range
-	14, // 27: hoptrace.v1.UsageReceipt.usages:type_name -> hoptrace.v1.FinalUsage
-	19, // 28: hoptrace.v1.FinalUsage.used_ids:type_name -> hoptrace.v1.Range
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	19, // 9: hoptrace.v1.Subscribe.committed_grants:type_name -> hoptrace.v1.SignedMessage
+	6,  // 10: hoptrace.v1.Subscribe.claims:type_name -> hoptrace.v1.Claim
+	20, // 11: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
+	21, // 12: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
+	22, // 13: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
+	18, // 14: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
+	22, // 15: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
+	18, // 16: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
+	18, // 17: hoptrace.v1.Claim.flow:type_name -> hoptrace.v1.NetworkFlow
+	23, // 18: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
+	24, // 19: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
+	12, // 20: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
+	7,  // 21: hoptrace.v1.HopStatus.claims:type_name -> hoptrace.v1.ClaimStatus
+	4,  // 22: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
+	11, // 23: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
+	11, // 24: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
+	18, // 25: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
+	19, // 26: hoptrace.v1.EndedEpoch.receipt:type_name -> hoptrace.v1.SignedMessage
+	14, // 27: hoptrace.v1.CommittedGrants.samplers:type_name -> hoptrace.v1.CommittedSampler
+	3,  // 28: hoptrace.v1.CommittedSampler.selection:type_name -> hoptrace.v1.Sampler
+	21, // 29: hoptrace.v1.CommittedSampler.grants:type_name -> hoptrace.v1.Range
+	16, // 30: hoptrace.v1.UsageReceipt.usages:type_name -> hoptrace.v1.FinalUsage
+	21, // 31: hoptrace.v1.FinalUsage.used_ids:type_name -> hoptrace.v1.Range
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_agent_proto_init() }
@@ -1851,17 +2109,17 @@ func file_hoptrace_v1_agent_proto_init() {
 	file_hoptrace_v1_signed_proto_init()
 	file_hoptrace_v1_agent_proto_msgTypes[0].OneofWrappers = []any{}
 	file_hoptrace_v1_agent_proto_msgTypes[3].OneofWrappers = []any{}
-	file_hoptrace_v1_agent_proto_msgTypes[7].OneofWrappers = []any{}
-	file_hoptrace_v1_agent_proto_msgTypes[8].OneofWrappers = []any{}
+	file_hoptrace_v1_agent_proto_msgTypes[9].OneofWrappers = []any{}
 	file_hoptrace_v1_agent_proto_msgTypes[10].OneofWrappers = []any{}
-	file_hoptrace_v1_agent_proto_msgTypes[14].OneofWrappers = []any{}
+	file_hoptrace_v1_agent_proto_msgTypes[12].OneofWrappers = []any{}
+	file_hoptrace_v1_agent_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_agent_proto_rawDesc), len(file_hoptrace_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

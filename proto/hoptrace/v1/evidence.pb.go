@@ -103,21 +103,30 @@ const (
 	MarkCheck_equal_packet_missing MarkCheck = 7
 	// An end of the link has not yet answered the question about their fingerprints.
 	MarkCheck_fingerprint_awaited MarkCheck = 8
+	// The remaining values are for the compact mark. A switch that may have got the packets has not yet reported on its claim.
+	MarkCheck_claim_awaited MarkCheck = 130
+	// The receiver does not read the compact mark.
+	MarkCheck_compact_mark_unread MarkCheck = 131
+	// The receiver no longer held the visits of that time when it was asked, or it logged an equal packet at another time.
+	MarkCheck_claim_incomplete MarkCheck = 132
 )
 
 // Enum value maps for MarkCheck.
 var (
 	MarkCheck_name = map[int32]string{
-		0:  "marks_unchecked",
-		1:  "counts_balance",
-		2:  "nothing_arrived",
-		3:  "link_carries_marks",
-		4:  "marks_stripped",
-		5:  "receiver_overflowed",
-		20: "only_marked_lost",
-		6:  "no_equal_packet_arrived",
-		7:  "equal_packet_missing",
-		8:  "fingerprint_awaited",
+		0:   "marks_unchecked",
+		1:   "counts_balance",
+		2:   "nothing_arrived",
+		3:   "link_carries_marks",
+		4:   "marks_stripped",
+		5:   "receiver_overflowed",
+		20:  "only_marked_lost",
+		6:   "no_equal_packet_arrived",
+		7:   "equal_packet_missing",
+		8:   "fingerprint_awaited",
+		130: "claim_awaited",
+		131: "compact_mark_unread",
+		132: "claim_incomplete",
 	}
 	MarkCheck_value = map[string]int32{
 		"marks_unchecked":         0,
@@ -130,6 +139,9 @@ var (
 		"no_equal_packet_arrived": 6,
 		"equal_packet_missing":    7,
 		"fingerprint_awaited":     8,
+		"claim_awaited":           130,
+		"compact_mark_unread":     131,
+		"claim_incomplete":        132,
 	}
 )
 
@@ -2281,7 +2293,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"path_scope\x10\x03\x12\x0e\n" +
 	"\n" +
-	"span_scope\x10\x04*\xf4\x01\n" +
+	"span_scope\x10\x04*\xb9\x02\n" +
 	"\tMarkCheck\x12\x13\n" +
 	"\x0fmarks_unchecked\x10\x00\x12\x12\n" +
 	"\x0ecounts_balance\x10\x01\x12\x13\n" +
@@ -2292,7 +2304,10 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x10only_marked_lost\x10\x14\x12\x1b\n" +
 	"\x17no_equal_packet_arrived\x10\x06\x12\x18\n" +
 	"\x14equal_packet_missing\x10\a\x12\x17\n" +
-	"\x13fingerprint_awaited\x10\b*\xde\x01\n" +
+	"\x13fingerprint_awaited\x10\b\x12\x12\n" +
+	"\rclaim_awaited\x10\x82\x01\x12\x18\n" +
+	"\x13compact_mark_unread\x10\x83\x01\x12\x15\n" +
+	"\x10claim_incomplete\x10\x84\x01*\xde\x01\n" +
 	"\bEndCause\x12\x19\n" +
 	"\x15end_cause_unspecified\x10\x00\x12\x13\n" +
 	"\x0fsample_complete\x10\x01\x12\x0e\n" +

@@ -767,9 +767,12 @@ type Event struct {
 	IsRouted bool `protobuf:"varint,12,opt,name=is_routed,json=isRouted,proto3" json:"is_routed,omitempty"`
 	// Set on an arrive from a tunnel if the frame's destination is the switch itself, or known to be behind its external port.
 	// A flood that arrives with it has reached its next hop.
-	IsAddressed   bool `protobuf:"varint,100,opt,name=is_addressed,json=isAddressed,proto3" json:"is_addressed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAddressed bool `protobuf:"varint,100,opt,name=is_addressed,json=isAddressed,proto3" json:"is_addressed,omitempty"`
+	// Set on a leave to a tunnel with the compact mark. An agent sets mark_missing too, so that a collector which does not know
+	// this field names no link. Evidence has only this field.
+	HasCompactMark bool `protobuf:"varint,130,opt,name=has_compact_mark,json=hasCompactMark,proto3" json:"has_compact_mark,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -893,6 +896,13 @@ func (x *Event) GetIsAddressed() bool {
 	return false
 }
 
+func (x *Event) GetHasCompactMark() bool {
+	if x != nil {
+		return x.HasCompactMark
+	}
+	return false
+}
+
 // Gap declares records that were numbered and then discarded. A later Gap with the same
 // first_sequence and a larger record_count replaces an earlier one.
 type Gap struct {
@@ -999,7 +1009,8 @@ type RecordBatch struct {
 	// Each value is the difference from the previous record; the first is the difference from 0.
 	SequenceDeltas []uint32 `protobuf:"varint,3,rep,packed,name=sequence_deltas,json=sequenceDeltas,proto3" json:"sequence_deltas,omitempty"`
 	TimeDeltas     []int64  `protobuf:"zigzag64,4,rep,packed,name=time_deltas,json=timeDeltas,proto3" json:"time_deltas,omitempty"`
-	PacketIds      []uint32 `protobuf:"varint,5,rep,packed,name=packet_ids,json=packetIds,proto3" json:"packet_ids,omitempty"`
+	// From 16,384 to 65,535, a value numbers one visit of a packet that arrived with the compact mark; see Claim.
+	PacketIds []uint32 `protobuf:"varint,5,rep,packed,name=packet_ids,json=packetIds,proto3" json:"packet_ids,omitempty"`
 	// Length of the tenant's IP packet in bytes.
 	Sizes        []uint32       `protobuf:"varint,6,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	EventIndexes []uint32       `protobuf:"varint,7,rep,packed,name=event_indexes,json=eventIndexes,proto3" json:"event_indexes,omitempty"`
@@ -2177,7 +2188,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x0fis_rule_unknown\x18\a \x01(\bR\risRuleUnknown\x12\x1b\n" +
 	"\trule_name\x18\x14 \x01(\tR\bruleName\x12&\n" +
 	"\x0fis_default_deny\x18\x15 \x01(\bR\risDefaultDeny\x12!\n" +
-	"\fallow_groups\x18\x16 \x01(\tR\vallowGroups\"\xe5\x03\n" +
+	"\fallow_groups\x18\x16 \x01(\tR\vallowGroups\"\x90\x04\n" +
 	"\x05Event\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hoptrace.v1.EventKindR\x04kind\x12\x1b\n" +
 	"\thop_index\x18\x02 \x01(\rR\bhopIndex\x12%\n" +
@@ -2193,7 +2204,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"is_flooded\x18\v \x01(\bR\tisFlooded\x12\x1b\n" +
 	"\tis_routed\x18\f \x01(\bR\bisRouted\x12!\n" +
-	"\fis_addressed\x18d \x01(\bR\visAddressed\"\xbc\x02\n" +
+	"\fis_addressed\x18d \x01(\bR\visAddressed\x12)\n" +
+	"\x10has_compact_mark\x18\x82\x01 \x01(\bR\x0ehasCompactMark\"\xbc\x02\n" +
 	"\x03Gap\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\rR\rfirstSequence\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x12\x1d\n" +

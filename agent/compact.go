@@ -1,0 +1,157 @@
+package agent
+
+import (
+	"time"
+	"unique"
+
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A packet with the compact mark does not name its trace. The agent holds the records of its visit, and copies them into
+// each trace that claims its flow, before or afterwards. The collector finds the packet ID by the fingerprint.
+
+// maxSentKeyCount bounds the keys of one generation. Beyond it, packets leave without the compact mark.
+const maxSentKeyCount = 1 << 21
+
+// sentKeys has the keys of the packets that left with the compact mark. Each generation covers mark.CompactKeyLifetime.
+type sentKeys struct {
+	current, previous map[uint64]sentKey
+}
+
+type sentKey struct {
+	// owner identifies the marked packet. Its copies may have the same key.
+	owner uint64
+	time  time.Duration
+}
+
+// computeCompactKey returns what identifies a packet with the compact mark on a link.
+func computeCompactKey(tuple *flow.Tuple, fingerprint uint32) uint64 {
+	addresses := flow.Tuple{Network: tuple.Network, Source: tuple.Source, Destination: tuple.Destination}
+	return mixBits(uint64(locateFlow(&addresses)), uint64(fingerprint))
+}
+
+// ReserveCompactMark reports whether packet may be sent to a tunnel with the compact mark. It must be called before each
+// such send, except with Config.Offload. It refuses a probe, and a packet that equals another one which had the mark within
+// mark.CompactKeyLifetime, because the receiver could not tell them apart.
+func (a *Agent) ReserveCompactMark(visit Visit, _ string, packet *Packet) bool {
+	canCarryMark := a.config.HasCompactMarks && visit.IsMarked() && !visit.Mark().Probe && visit.Mark().HopIndex < mark.MaxHopIndex
+	if !canCarryMark || packet.getSegmentCount() > 1 {
+		return false
+	}
+	fingerprint := packet.getFingerprint()
+	if fingerprint == 0 {
+		return false
+	}
+	a.lockForHook()
+	defer a.unlock()
+	owner := mixBits(uint64(visit.tag), uint64(visit.Mark().PacketID))
+	if visit.IsCompact() {
+		held := a.held.byID[uint64(visit.tag)]
+		if held == nil {
+			return false
+		}
+		arrived := &held.records[0].packet
+		owner = computeCompactKey(&arrived.Flow, arrived.Fingerprint)
+	}
+	return !a.closed && a.reserveKey(computeCompactKey(&packet.Flow, fingerprint), owner)
+}
+
+func (a *Agent) reserveKey(key, owner uint64) bool {
+	keys, now := &a.sentKeys, a.now()
+	earlier, found := keys.current[key]
+	if !found {
+		earlier, found = keys.previous[key]
+	}
+	isTaken := found && earlier.owner != owner && now <= earlier.time+mark.CompactKeyLifetime
+	if isTaken || len(keys.current) == maxSentKeyCount {
+		return false
+	}
+	if keys.current == nil && keys.previous == nil {
+		a.schedule(mark.CompactKeyLifetime, a.rotateSentKeys)
+	}
+	if keys.current == nil {
+		keys.current = map[uint64]sentKey{}
+	}
+	keys.current[key] = sentKey{owner, now}
+	return true
+}
+
+func (a *Agent) rotateSentKeys() {
+	a.sentKeys = sentKeys{previous: a.sentKeys.current}
+	if a.sentKeys.previous != nil {
+		a.schedule(mark.CompactKeyLifetime, a.rotateSentKeys)
+	}
+}
+
+// arriveCompact holds the arrival of a packet with the compact mark. The result is unmarked if the agent cannot hold it.
+func (a *Agent) arriveCompact(arrival event, packet *Packet) Visit {
+	a.lockForHook()
+	held := a.addHeldVisit(arrival.peer, packet)
+	if held == nil {
+		a.unlock()
+		return Visit{}
+	}
+	visit := Visit{tag: mark.Tag(held.id), fields: compactField}
+	a.holdRecord(held, arrival, a.countVisit(visit, countingPoint{kind: pb.EventKind_arrive, peer: arrival.peer}, packet), packet)
+	a.unlock()
+	a.keepFingerprints(tunnelEnd{peer: arrival.peer}, packet, true)
+	return visit
+}
+
+// holdOutcome adds a leave or a discard to the held visit.
+func (a *Agent) holdOutcome(visit Visit, outcome event, counted flowCount, packet *Packet) {
+	held := a.held.byID[uint64(visit.tag)]
+	if held == nil || len(held.records) == maxHeldRecordCount {
+		a.declareUnknownCompactOutcome(held, a.startTime, a.now())
+		return
+	}
+	a.holdRecord(held, outcome, counted, packet)
+}
+
+// holdRecord adds a record to held, and to the traces that have claimed it.
+func (a *Agent) holdRecord(held *heldVisit, logged event, counted flowCount, packet *Packet) {
+	record := heldRecord{event: unique.Make(logged), counted: counted, packet: *packet}
+	record.packet.Fingerprinter = nil
+	if logged.kind != pb.EventKind_error && !logged.isAtPort() {
+		record.packet.Fingerprint = packet.getFingerprint()
+	}
+	// The counter must start with the visit and not with its claim. Packets that no trace claims get at most half of the counters.
+	mayCreateCounter := len(held.claimants) > 0 || a.flowCounters.entryCount < a.config.MaxFlowCounterCount/2
+	isCountable := a.config.HooksAllPackets && counted.point.kind != pb.EventKind_event_kind_unspecified
+	if isCountable && a.ensureFlowCounter(&record.counted, packet, mayCreateCounter) {
+		record.counted.counter.traceCount++
+	} else if a.config.Offload == nil {
+		record.counted = flowCount{}
+	}
+	for _, claimant := range held.claimants {
+		a.logHeldRecord(claimant, &record, false)
+	}
+	if record.packet.Time == 0 {
+		record.packet.Time = a.now()
+	}
+	held.records = append(held.records, record)
+}
+
+// declareUnknownCompactOutcome is DeclareUnknownOutcome for held, which is nil if the visit is no longer held.
+func (a *Agent) declareUnknownCompactOutcome(held *heldVisit, firstTime, lastTime time.Duration) {
+	if held == nil {
+		// Any trace with a claim may have the arrive. A hook must not wait for all of them, and the gap need only precede
+		// their next watermarks.
+		a.held.lostOutcomeTime = a.now()
+		return
+	}
+	held.unknownOutcome = &unknownOutcome{firstTime, lastTime}
+	for _, claimant := range held.claimants {
+		a.appendGap(claimant.claim.trace, firstTime, lastTime, gapKind{lacksOnlyOutcomes: true, isUnobserved: true})
+	}
+}
+
+// declareLostOutcomes adds a gap to t if the outcome of a visit that it may have claimed was lost since its last such gap.
+func (a *Agent) declareLostOutcomes(t *trace) {
+	if lostTime := a.held.lostOutcomeTime; len(t.claims.list) > 0 && lostTime > t.claims.checkTime {
+		a.appendGap(t, t.claims.checkTime, lostTime, gapKind{lacksOnlyOutcomes: true})
+		t.claims.checkTime = lostTime
+	}
+}
