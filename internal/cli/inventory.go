@@ -141,12 +141,16 @@ func findNIC(ctx context.Context, service inventoryService, vm, name string) (*p
 }
 
 func newUpdateSwitchCommand() *cobra.Command {
-	command := &cobra.Command{Use: "switch SWITCH --agent-address HOST:PORT", Short: "Add or replace a switch", Args: cobra.ExactArgs(1)}
-	address := command.Flags().String("agent-address", "", "the agent's `host:port`")
-	failoverGroup := command.Flags().String("failover-group", "", "the `name` shared by the switches that can take over each other's tunnel address")
+	command := &cobra.Command{Use: "switch SWITCH --agent-address HOST:PORT", Short: "Add or replace a switch, with all its fields", Args: cobra.ExactArgs(1)}
+	entry := &pb.Switch{}
+	command.Flags().StringVar(&entry.AgentAddress, "agent-address", "", "the agent's `host:port`")
+	command.Flags().StringVar(&entry.FailoverGroup, "failover-group", "", "the `name` shared by the switches that can take over each other's tunnel address")
+	command.Flags().StringVar(&entry.Zone, "zone", "", "the `name` of the switch's zone, by which incidents are grouped")
+	command.Flags().StringVar(&entry.Rack, "rack", "", "the `name` of the switch's rack within its zone")
 	cobra.CheckErr(command.MarkFlagRequired("agent-address"))
 	return withInventory(command, func(s *session, service inventoryService, names []string) error {
-		entries := &pb.InventoryEntries{Switches: []*pb.Switch{{Id: names[0], AgentAddress: *address, FailoverGroup: *failoverGroup}}}
+		entry.Id = names[0]
+		entries := &pb.InventoryEntries{Switches: []*pb.Switch{entry}}
 		return s.updateInventory(service, &pb.UpdateInventoryRequest{Put: entries}, "Stored switch "+names[0]+".")
 	})
 }

@@ -82,12 +82,12 @@ func TestInventoryUpdates(t *testing.T) {
 	recorder := useInventory(t)
 	run(t, "inventory", "get", "vm-1").assert(t, exitSuccess, "vm-1  eth0  acme    host-1  net-1    10.0.1.5   -")
 	for command, expected := range map[string]*pb.UpdateInventoryRequest{
-		"update nic vm-1 eth0 --switch host-9":                      {Put: &pb.InventoryEntries{Nics: []*pb.NIC{newNIC("host-9")}}, ExpectedNics: []*pb.NIC{newNIC("host-1")}},
-		"update switch s --agent-address h:1":                       {Put: &pb.InventoryEntries{Switches: []*pb.Switch{{Id: "s", AgentAddress: "h:1"}}}},
-		"update switch s --agent-address h:1 --failover-group edge": {Put: &pb.InventoryEntries{Switches: []*pb.Switch{{Id: "s", AgentAddress: "h:1", FailoverGroup: "edge"}}}},
-		"update network n --tenant t --gateways g,g2":               {Put: &pb.InventoryEntries{Networks: []*pb.Network{{Id: "n", Tenant: "t", GatewayIds: []string{"g", "g2"}}}}},
-		"remove nic vm-1 eth0":                                      {Remove: &pb.InventoryEntries{Nics: []*pb.NIC{{Vm: "vm-1", Name: "eth0"}}}},
-		"remove switch s":                                           {Remove: &pb.InventoryEntries{Switches: []*pb.Switch{{Id: "s"}}}},
+		"update nic vm-1 eth0 --switch host-9":                                        {Put: &pb.InventoryEntries{Nics: []*pb.NIC{newNIC("host-9")}}, ExpectedNics: []*pb.NIC{newNIC("host-1")}},
+		"update switch s --agent-address h:1":                                         {Put: &pb.InventoryEntries{Switches: []*pb.Switch{{Id: "s", AgentAddress: "h:1"}}}},
+		"update switch s --agent-address h:1 --failover-group edge --zone z --rack r": {Put: &pb.InventoryEntries{Switches: []*pb.Switch{{Id: "s", AgentAddress: "h:1", FailoverGroup: "edge", Zone: "z", Rack: "r"}}}},
+		"update network n --tenant t --gateways g,g2":                                 {Put: &pb.InventoryEntries{Networks: []*pb.Network{{Id: "n", Tenant: "t", GatewayIds: []string{"g", "g2"}}}}},
+		"remove nic vm-1 eth0":                                                        {Remove: &pb.InventoryEntries{Nics: []*pb.NIC{{Vm: "vm-1", Name: "eth0"}}}},
+		"remove switch s":                                                             {Remove: &pb.InventoryEntries{Switches: []*pb.Switch{{Id: "s"}}}},
 	} {
 		if run(t, strings.Fields("inventory "+command)...).assert(t, exitSuccess); !proto.Equal(recorder.update.Load(), expected) {
 			t.Errorf("%s sent %v, expected %v", command, recorder.update.Load(), expected)

@@ -12,10 +12,10 @@ import (
 
 // formatFleet returns an inventory with the VMs from firstIndex up to endIndex, as an export writes it but for the order.
 func formatFleet(firstIndex, endIndex int) string {
-	file := "kind,id,agent_address,tenant,router_ids,gateway_ids,vm,name,switch_id,network_id,addresses,public_addresses,failover_group\n" +
-		"switch,hv-1,127.0.0.1:1,,,,,,,,,,\nnetwork,net-1,,'=tenant,,hv-1,,,,,,,\n"
+	file := "kind,id,agent_address,tenant,router_ids,gateway_ids,vm,name,switch_id,network_id,addresses,public_addresses,failover_group,zone,rack\n" +
+		"switch,hv-1,127.0.0.1:1,,,,,,,,,,,east,r7\nnetwork,net-1,,'=tenant,,hv-1,,,,,,,,,\n"
 	for index := firstIndex; index < endIndex; index++ {
-		file += fmt.Sprintf("nic,,,,,,vm-%d,eth0,hv-1,net-1,10.0.0.%d 2001:db8::%d,,\n", index, index, index+1)
+		file += fmt.Sprintf("nic,,,,,,vm-%d,eth0,hv-1,net-1,10.0.0.%d 2001:db8::%d,,,,\n", index, index, index+1)
 	}
 	return file
 }

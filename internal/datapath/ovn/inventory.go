@@ -187,7 +187,10 @@ func (r *replica) buildInventory(agentPort uint16) *pb.InventoryEntries {
 	for _, listed := range r.chassis {
 		if address := tunnelAddresses[listed.Name]; address != "" {
 			defaultAddress := net.JoinHostPort(address, strconv.Itoa(int(agentPort)))
-			switches[listed.Name] = &pb.Switch{Id: listed.Name, AgentAddress: cmp.Or(listed.ExternalIDs["hoptrace-agent-address"], defaultAddress)}
+			switches[listed.Name] = &pb.Switch{
+				Id: listed.Name, AgentAddress: cmp.Or(listed.ExternalIDs["hoptrace-agent-address"], defaultAddress),
+				Zone: listed.ExternalIDs["hoptrace-zone"], Rack: listed.ExternalIDs["hoptrace-rack"],
+			}
 		}
 	}
 	names, dynamicAddresses := r.nameNetworks(), map[string]string{}

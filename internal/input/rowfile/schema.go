@@ -24,6 +24,8 @@ type Schema struct {
 	BooleanColumns []string
 	// TextColumns hold free text, so a row of a CSV file that starts with one of them may start with #.
 	TextColumns []string
+	// ExactColumns have common words as names, so an unknown field that resembles one of them is ignored like any other.
+	ExactColumns []string
 }
 
 // findColumn matches name without regard to letter case, spaces, hyphens and underscores. It returns -1 for an unknown name.
@@ -113,7 +115,7 @@ func (s *Schema) findIntendedColumn(name string, present []int) string {
 	}
 	intended, bestCount, words := "", 0, listWords(name)
 	for index, column := range s.Columns {
-		if slices.Contains(present, index) {
+		if slices.Contains(present, index) || slices.Contains(s.ExactColumns, column) {
 			continue
 		}
 		if isMisspelling(foldName(name), foldName(column)) {

@@ -2,6 +2,7 @@
 package inventory
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/netip"
@@ -71,10 +72,15 @@ func ValidateSwitch(entry *pb.Switch) error {
 	if splitErr != nil || parseErr != nil || host == "" || port == 0 || strings.ContainsAny(host, " /") {
 		return fmt.Errorf("agent_address is %q, expected host:port with a port from 1 to 65535", entry.GetAgentAddress())
 	}
-	if entry.GetFailoverGroup() == "" {
+	return cmp.Or(validateOptionalName("failover_group", entry.GetFailoverGroup()),
+		validateOptionalName("zone", entry.GetZone()), validateOptionalName("rack", entry.GetRack()))
+}
+
+func validateOptionalName(field, value string) error {
+	if value == "" {
 		return nil
 	}
-	return ValidateName("failover_group", entry.GetFailoverGroup())
+	return ValidateName(field, value)
 }
 
 // ValidateNetwork checks the fields of entry.

@@ -104,7 +104,10 @@ func (r *Reader) appendEntry(entries *pb.InventoryEntries, fields *row, lineNumb
 	}
 	switch kind {
 	case kindSwitch:
-		entry := &pb.Switch{Id: fields[columnID], AgentAddress: fields[columnAgentAddress], FailoverGroup: fields[columnFailoverGroup]}
+		entry := &pb.Switch{
+			Id: fields[columnID], AgentAddress: fields[columnAgentAddress], FailoverGroup: fields[columnFailoverGroup],
+			Zone: fields[columnZone], Rack: fields[columnRack],
+		}
 		entries.Switches = append(entries.Switches, entry)
 		return r.checker.checkSwitch(entry, lineNumber)
 	case kindNetwork:

@@ -32,6 +32,8 @@ const (
 	columnAddresses
 	columnPublicAddresses
 	columnFailoverGroup
+	columnZone
+	columnRack
 	columnCount
 )
 
@@ -40,7 +42,7 @@ type row [columnCount]string
 
 var columnNames = row{
 	"kind", "id", "agent_address", "tenant", "router_ids", "gateway_ids",
-	"vm", "name", "switch_id", "network_id", "addresses", "public_addresses", "failover_group",
+	"vm", "name", "switch_id", "network_id", "addresses", "public_addresses", "failover_group", "zone", "rack",
 }
 
 var columnsByKind = map[string][]column{
@@ -49,8 +51,12 @@ var columnsByKind = map[string][]column{
 	kindNIC:     {columnKind, columnVM, columnName, columnSwitchID, columnNetworkID, columnAddresses, columnPublicAddresses},
 }
 
+// labelColumns are allowed in every kind of row and read only from a switch, because an export of another system often has them in all rows.
+var labelColumns = []column{columnZone, columnRack}
+
 var schema = &rowfile.Schema{
-	Columns: columnNames[:],
+	Columns:      columnNames[:],
+	ExactColumns: []string{columnNames[columnZone], columnNames[columnRack]},
 	ListColumns: []string{
 		columnNames[columnRouterIDs], columnNames[columnGatewayIDs], columnNames[columnAddresses], columnNames[columnPublicAddresses],
 	},
@@ -75,7 +81,7 @@ func (r *row) resolveKind() (string, error) {
 		return "", fmt.Errorf("kind is %.60q, expected switch, network or nic", r[columnKind])
 	}
 	for index, value := range r {
-		if value != "" && !slices.Contains(allowedColumns, column(index)) {
+		if value != "" && !slices.Contains(allowedColumns, column(index)) && !slices.Contains(labelColumns, column(index)) {
 			return "", fmt.Errorf("%s is %.60q, but a %s has no such field", columnNames[index], value, kind)
 		}
 	}

@@ -40,6 +40,8 @@ type fileEntry struct {
 	ID              string   `json:"id,omitempty"`
 	AgentAddress    string   `json:"agent_address,omitempty"`
 	FailoverGroup   string   `json:"failover_group,omitempty"`
+	Zone            string   `json:"zone,omitempty"`
+	Rack            string   `json:"rack,omitempty"`
 	Tenant          string   `json:"tenant,omitempty"`
 	RouterIDs       []string `json:"router_ids,omitempty"`
 	GatewayIDs      []string `json:"gateway_ids,omitempty"`
@@ -54,7 +56,10 @@ type fileEntry struct {
 // WriteEntries writes one line for each entry.
 func (w *Writer) WriteEntries(entries *pb.InventoryEntries) error {
 	for _, entry := range entries.GetSwitches() {
-		if err := w.writeEntry(&fileEntry{Kind: kindSwitch, ID: entry.GetId(), AgentAddress: entry.GetAgentAddress(), FailoverGroup: entry.GetFailoverGroup()}); err != nil {
+		if err := w.writeEntry(&fileEntry{
+			Kind: kindSwitch, ID: entry.GetId(), AgentAddress: entry.GetAgentAddress(), FailoverGroup: entry.GetFailoverGroup(),
+			Zone: entry.GetZone(), Rack: entry.GetRack(),
+		}); err != nil {
 			return err
 		}
 	}
@@ -81,7 +86,8 @@ func (w *Writer) writeEntry(entry *fileEntry) error {
 		return w.jsonOutput.Encode(entry)
 	}
 	cells := row{
-		columnKind: entry.Kind, columnID: entry.ID, columnAgentAddress: entry.AgentAddress, columnFailoverGroup: entry.FailoverGroup, columnTenant: entry.Tenant,
+		columnKind: entry.Kind, columnID: entry.ID, columnAgentAddress: entry.AgentAddress, columnFailoverGroup: entry.FailoverGroup,
+		columnZone: entry.Zone, columnRack: entry.Rack, columnTenant: entry.Tenant,
 		columnRouterIDs: strings.Join(entry.RouterIDs, " "), columnGatewayIDs: strings.Join(entry.GatewayIDs, " "),
 		columnVM: entry.VM, columnName: entry.Name, columnSwitchID: entry.SwitchID, columnNetworkID: entry.NetworkID,
 		columnAddresses: strings.Join(entry.Addresses, " "), columnPublicAddresses: strings.Join(entry.PublicAddresses, " "),

@@ -127,6 +127,125 @@ func (EarlierAttempts) EnumDescriptor() ([]byte, []int) {
 	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{1}
 }
 
+type CauseScope int32
+
+const (
+	CauseScope_cause_scope_unspecified CauseScope = 0
+	CauseScope_scope_switch            CauseScope = 1
+	CauseScope_scope_link              CauseScope = 2
+	CauseScope_scope_receiver          CauseScope = 3
+	CauseScope_scope_sender            CauseScope = 4
+	// A caller who is limited to tenants gets none of the scopes below.
+	CauseScope_scope_rack CauseScope = 5
+	CauseScope_scope_zone CauseScope = 6
+	CauseScope_scope_rule CauseScope = 7
+)
+
+// Enum value maps for CauseScope.
+var (
+	CauseScope_name = map[int32]string{
+		0: "cause_scope_unspecified",
+		1: "scope_switch",
+		2: "scope_link",
+		3: "scope_receiver",
+		4: "scope_sender",
+		5: "scope_rack",
+		6: "scope_zone",
+		7: "scope_rule",
+	}
+	CauseScope_value = map[string]int32{
+		"cause_scope_unspecified": 0,
+		"scope_switch":            1,
+		"scope_link":              2,
+		"scope_receiver":          3,
+		"scope_sender":            4,
+		"scope_rack":              5,
+		"scope_zone":              6,
+		"scope_rule":              7,
+	}
+)
+
+func (x CauseScope) Enum() *CauseScope {
+	p := new(CauseScope)
+	*p = x
+	return p
+}
+
+func (x CauseScope) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CauseScope) Descriptor() protoreflect.EnumDescriptor {
+	return file_hoptrace_v1_api_proto_enumTypes[2].Descriptor()
+}
+
+func (CauseScope) Type() protoreflect.EnumType {
+	return &file_hoptrace_v1_api_proto_enumTypes[2]
+}
+
+func (x CauseScope) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CauseScope.Descriptor instead.
+func (CauseScope) EnumDescriptor() ([]byte, []int) {
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{2}
+}
+
+type CauseSymptom int32
+
+const (
+	CauseSymptom_cause_symptom_unspecified CauseSymptom = 0
+	// The switches were unreachable, restarted or stalled.
+	CauseSymptom_symptom_outage    CauseSymptom = 1
+	CauseSymptom_symptom_link_loss CauseSymptom = 2
+	// Packets were lost inside the switches.
+	CauseSymptom_symptom_hop_loss CauseSymptom = 3
+)
+
+// Enum value maps for CauseSymptom.
+var (
+	CauseSymptom_name = map[int32]string{
+		0: "cause_symptom_unspecified",
+		1: "symptom_outage",
+		2: "symptom_link_loss",
+		3: "symptom_hop_loss",
+	}
+	CauseSymptom_value = map[string]int32{
+		"cause_symptom_unspecified": 0,
+		"symptom_outage":            1,
+		"symptom_link_loss":         2,
+		"symptom_hop_loss":          3,
+	}
+)
+
+func (x CauseSymptom) Enum() *CauseSymptom {
+	p := new(CauseSymptom)
+	*p = x
+	return p
+}
+
+func (x CauseSymptom) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CauseSymptom) Descriptor() protoreflect.EnumDescriptor {
+	return file_hoptrace_v1_api_proto_enumTypes[3].Descriptor()
+}
+
+func (CauseSymptom) Type() protoreflect.EnumType {
+	return &file_hoptrace_v1_api_proto_enumTypes[3]
+}
+
+func (x CauseSymptom) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CauseSymptom.Descriptor instead.
+func (CauseSymptom) EnumDescriptor() ([]byte, []int) {
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{3}
+}
+
 // TraceRequest describes a trace. Unset limits take the controller's defaults.
 type TraceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1197,8 +1316,11 @@ func (x *CancelTraceResponse) GetTrace() *Trace {
 type ListIncidentsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How far back to look; the default is one hour.
-	Period        *durationpb.Duration `protobuf:"bytes,1,opt,name=period,proto3" json:"period,omitempty"`
-	Limit         uint32               `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Period *durationpb.Duration `protobuf:"bytes,1,opt,name=period,proto3" json:"period,omitempty"`
+	Limit  uint32               `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Joins the incidents and unreachable switches that share an inferred cause, and adds those of hop_restarted, hop_stalled
+	// and unsampled_loss.
+	GroupByCause  bool `protobuf:"varint,180,opt,name=group_by_cause,json=groupByCause,proto3" json:"group_by_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,14 +1369,24 @@ func (x *ListIncidentsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListIncidentsRequest) GetGroupByCause() bool {
+	if x != nil {
+		return x.GroupByCause
+	}
+	return false
+}
+
 type ListIncidentsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Most traces first.
 	Incidents []*Incident `protobuf:"bytes,1,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	// Provisional: the switches that running traces wait for now, most traces first. A hint off the path is not listed.
+	// With group_by_cause it lacks those that an incident has.
 	UnreachableSwitches []*UnreachableSwitch `protobuf:"bytes,2,rep,name=unreachable_switches,json=unreachableSwitches,proto3" json:"unreachable_switches,omitempty"`
 	// If it is not 0, the incidents are incomplete: up to this many traces have no intact copy, and are not counted.
 	OmittedTraceCount uint64 `protobuf:"varint,3,opt,name=omitted_trace_count,json=omittedTraceCount,proto3" json:"omitted_trace_count,omitempty"`
+	// The period has too many loss sites. Only those with the most traces were grouped, so a group's counts may be too low.
+	IsGroupingPartial bool `protobuf:"varint,180,opt,name=is_grouping_partial,json=isGroupingPartial,proto3" json:"is_grouping_partial,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1310,6 +1442,13 @@ func (x *ListIncidentsResponse) GetOmittedTraceCount() uint64 {
 	return 0
 }
 
+func (x *ListIncidentsResponse) GetIsGroupingPartial() bool {
+	if x != nil {
+		return x.IsGroupingPartial
+	}
+	return false
+}
+
 type Incident struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without packet IDs and sizes; packet_count is the sum over the traces.
@@ -1322,7 +1461,20 @@ type Incident struct {
 	// Opaque; see ListTracesRequest.incident_key.
 	Key string `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
 	// Set instead of site for hop_unreachable verdicts, with reason, switch_id and packet_count. The switch is not blamed.
-	Unproven      *Uncertainty `protobuf:"bytes,8,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	Unproven *Uncertainty `protobuf:"bytes,8,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	// Set if the incident is a group. Its site or unproven then has only what is true of all its members, and its counts have each
+	// trace and tenant once. It has times and a key only if it has members.
+	CommonCause *CommonCause `protobuf:"bytes,180,opt,name=common_cause,json=commonCause,proto3" json:"common_cause,omitempty"`
+	// What the verdicts name: the first 10 of member_count, most traces first.
+	Members     []*Incident `protobuf:"bytes,181,rep,name=members,proto3" json:"members,omitempty"`
+	MemberCount uint32      `protobuf:"varint,182,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// Provisional: the first 10 of the group's unreachable_switch_count switches that running traces wait for.
+	UnreachableSwitches    []*UnreachableSwitch `protobuf:"bytes,183,rep,name=unreachable_switches,json=unreachableSwitches,proto3" json:"unreachable_switches,omitempty"`
+	UnreachableSwitchCount uint32               `protobuf:"varint,184,opt,name=unreachable_switch_count,json=unreachableSwitchCount,proto3" json:"unreachable_switch_count,omitempty"`
+	// The traces that wait for those switches. They are not in trace_count, and their tenants are in tenant_count.
+	RunningTraceCount uint32 `protobuf:"varint,185,opt,name=running_trace_count,json=runningTraceCount,proto3" json:"running_trace_count,omitempty"`
+	// The distinct switches of the members and of the unreachable switches; for links, at the end that the cause names.
+	SwitchCount   uint32 `protobuf:"varint,186,opt,name=switch_count,json=switchCount,proto3" json:"switch_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1413,6 +1565,134 @@ func (x *Incident) GetUnproven() *Uncertainty {
 	return nil
 }
 
+func (x *Incident) GetCommonCause() *CommonCause {
+	if x != nil {
+		return x.CommonCause
+	}
+	return nil
+}
+
+func (x *Incident) GetMembers() []*Incident {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Incident) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *Incident) GetUnreachableSwitches() []*UnreachableSwitch {
+	if x != nil {
+		return x.UnreachableSwitches
+	}
+	return nil
+}
+
+func (x *Incident) GetUnreachableSwitchCount() uint32 {
+	if x != nil {
+		return x.UnreachableSwitchCount
+	}
+	return 0
+}
+
+func (x *Incident) GetRunningTraceCount() uint32 {
+	if x != nil {
+		return x.RunningTraceCount
+	}
+	return 0
+}
+
+func (x *Incident) GetSwitchCount() uint32 {
+	if x != nil {
+		return x.SwitchCount
+	}
+	return 0
+}
+
+// CommonCause is what the members of a group share. It is inferred, never proven, and no verdict depends on it.
+type CommonCause struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Scope   CauseScope             `protobuf:"varint,1,opt,name=scope,proto3,enum=hoptrace.v1.CauseScope" json:"scope,omitempty"`
+	Symptom CauseSymptom           `protobuf:"varint,2,opt,name=symptom,proto3,enum=hoptrace.v1.CauseSymptom" json:"symptom,omitempty"`
+	// With scope_switch, scope_receiver and scope_sender. With scope_link it is the receiver.
+	SwitchId string `protobuf:"bytes,3,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
+	// With scope_zone, and with scope_rack if the rack has one.
+	Zone          string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	Rack          string `protobuf:"bytes,5,opt,name=rack,proto3" json:"rack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommonCause) Reset() {
+	*x = CommonCause{}
+	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommonCause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommonCause) ProtoMessage() {}
+
+func (x *CommonCause) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommonCause.ProtoReflect.Descriptor instead.
+func (*CommonCause) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CommonCause) GetScope() CauseScope {
+	if x != nil {
+		return x.Scope
+	}
+	return CauseScope_cause_scope_unspecified
+}
+
+func (x *CommonCause) GetSymptom() CauseSymptom {
+	if x != nil {
+		return x.Symptom
+	}
+	return CauseSymptom_cause_symptom_unspecified
+}
+
+func (x *CommonCause) GetSwitchId() string {
+	if x != nil {
+		return x.SwitchId
+	}
+	return ""
+}
+
+func (x *CommonCause) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *CommonCause) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1421,7 +1701,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1713,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1726,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 type GetStatusResponse struct {
@@ -1474,7 +1754,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1766,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1779,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetStatusResponse) GetVersion() string {
@@ -1622,7 +1902,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1914,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1927,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ArchiveStatus) GetLocation() string {
@@ -1736,7 +2016,7 @@ type ArchiveNodeStatus struct {
 
 func (x *ArchiveNodeStatus) Reset() {
 	*x = ArchiveNodeStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +2028,7 @@ func (x *ArchiveNodeStatus) String() string {
 func (*ArchiveNodeStatus) ProtoMessage() {}
 
 func (x *ArchiveNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +2041,7 @@ func (x *ArchiveNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveNodeStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveNodeStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ArchiveNodeStatus) GetName() string {
@@ -1819,7 +2099,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +2111,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +2124,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -1893,7 +2173,7 @@ type CollectorStatus struct {
 
 func (x *CollectorStatus) Reset() {
 	*x = CollectorStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +2185,7 @@ func (x *CollectorStatus) String() string {
 func (*CollectorStatus) ProtoMessage() {}
 
 func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2198,7 @@ func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorStatus.ProtoReflect.Descriptor instead.
 func (*CollectorStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CollectorStatus) GetName() string {
@@ -2041,14 +2321,16 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x12CancelTraceRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"?\n" +
 	"\x13CancelTraceResponse\x12(\n" +
-	"\x05trace\x18\x01 \x01(\v2\x12.hoptrace.v1.TraceR\x05trace\"_\n" +
+	"\x05trace\x18\x01 \x01(\v2\x12.hoptrace.v1.TraceR\x05trace\"\x86\x01\n" +
 	"\x14ListIncidentsRequest\x121\n" +
 	"\x06period\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06period\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xcf\x01\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12%\n" +
+	"\x0egroup_by_cause\x18\xb4\x01 \x01(\bR\fgroupByCause\"\x80\x02\n" +
 	"\x15ListIncidentsResponse\x123\n" +
 	"\tincidents\x18\x01 \x03(\v2\x15.hoptrace.v1.IncidentR\tincidents\x12Q\n" +
 	"\x14unreachable_switches\x18\x02 \x03(\v2\x1e.hoptrace.v1.UnreachableSwitchR\x13unreachableSwitches\x12.\n" +
-	"\x13omitted_trace_count\x18\x03 \x01(\x04R\x11omittedTraceCount\"\xe1\x02\n" +
+	"\x13omitted_trace_count\x18\x03 \x01(\x04R\x11omittedTraceCount\x12/\n" +
+	"\x13is_grouping_partial\x18\xb4\x01 \x01(\bR\x11isGroupingPartial\"\xd9\x05\n" +
 	"\bIncident\x12)\n" +
 	"\x04site\x18\x01 \x01(\v2\x15.hoptrace.v1.LossSiteR\x04site\x12\x1f\n" +
 	"\vtrace_count\x18\x02 \x01(\rR\n" +
@@ -2059,7 +2341,20 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\tlast_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\blastTime\x12*\n" +
 	"\x11example_trace_ids\x18\x06 \x03(\tR\x0fexampleTraceIds\x12\x10\n" +
 	"\x03key\x18\a \x01(\tR\x03key\x124\n" +
-	"\bunproven\x18\b \x01(\v2\x18.hoptrace.v1.UncertaintyR\bunproven\"\x12\n" +
+	"\bunproven\x18\b \x01(\v2\x18.hoptrace.v1.UncertaintyR\bunproven\x12<\n" +
+	"\fcommon_cause\x18\xb4\x01 \x01(\v2\x18.hoptrace.v1.CommonCauseR\vcommonCause\x120\n" +
+	"\amembers\x18\xb5\x01 \x03(\v2\x15.hoptrace.v1.IncidentR\amembers\x12\"\n" +
+	"\fmember_count\x18\xb6\x01 \x01(\rR\vmemberCount\x12R\n" +
+	"\x14unreachable_switches\x18\xb7\x01 \x03(\v2\x1e.hoptrace.v1.UnreachableSwitchR\x13unreachableSwitches\x129\n" +
+	"\x18unreachable_switch_count\x18\xb8\x01 \x01(\rR\x16unreachableSwitchCount\x12/\n" +
+	"\x13running_trace_count\x18\xb9\x01 \x01(\rR\x11runningTraceCount\x12\"\n" +
+	"\fswitch_count\x18\xba\x01 \x01(\rR\vswitchCount\"\xb6\x01\n" +
+	"\vCommonCause\x12-\n" +
+	"\x05scope\x18\x01 \x01(\x0e2\x17.hoptrace.v1.CauseScopeR\x05scope\x123\n" +
+	"\asymptom\x18\x02 \x01(\x0e2\x19.hoptrace.v1.CauseSymptomR\asymptom\x12\x1b\n" +
+	"\tswitch_id\x18\x03 \x01(\tR\bswitchId\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x12\n" +
+	"\x04rack\x18\x05 \x01(\tR\x04rack\"\x12\n" +
 	"\x10GetStatusRequest\"\xa1\x05\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12?\n" +
@@ -2122,7 +2417,26 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x0fEarlierAttempts\x12 \n" +
 	"\x1cearlier_attempts_unspecified\x10\x00\x12\x11\n" +
 	"\rnone_accepted\x10\x01\x12\x13\n" +
-	"\x0fsome_unanswered\x10\x022\xbf\x04\n" +
+	"\x0fsome_unanswered\x10\x02*\xa1\x01\n" +
+	"\n" +
+	"CauseScope\x12\x1b\n" +
+	"\x17cause_scope_unspecified\x10\x00\x12\x10\n" +
+	"\fscope_switch\x10\x01\x12\x0e\n" +
+	"\n" +
+	"scope_link\x10\x02\x12\x12\n" +
+	"\x0escope_receiver\x10\x03\x12\x10\n" +
+	"\fscope_sender\x10\x04\x12\x0e\n" +
+	"\n" +
+	"scope_rack\x10\x05\x12\x0e\n" +
+	"\n" +
+	"scope_zone\x10\x06\x12\x0e\n" +
+	"\n" +
+	"scope_rule\x10\a*n\n" +
+	"\fCauseSymptom\x12\x1d\n" +
+	"\x19cause_symptom_unspecified\x10\x00\x12\x12\n" +
+	"\x0esymptom_outage\x10\x01\x12\x15\n" +
+	"\x11symptom_link_loss\x10\x02\x12\x14\n" +
+	"\x10symptom_hop_loss\x10\x032\xbf\x04\n" +
 	"\fTraceService\x12P\n" +
 	"\vCreateTrace\x12\x1f.hoptrace.v1.CreateTraceRequest\x1a .hoptrace.v1.CreateTraceResponse\x12G\n" +
 	"\bGetTrace\x12\x1c.hoptrace.v1.GetTraceRequest\x1a\x1d.hoptrace.v1.GetTraceResponse\x12M\n" +
@@ -2146,108 +2460,116 @@ func file_hoptrace_v1_api_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_api_proto_rawDescData
 }
 
-var file_hoptrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hoptrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_hoptrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_hoptrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_hoptrace_v1_api_proto_goTypes = []any{
 	(Directions)(0),               // 0: hoptrace.v1.Directions
 	(EarlierAttempts)(0),          // 1: hoptrace.v1.EarlierAttempts
-	(*TraceRequest)(nil),          // 2: hoptrace.v1.TraceRequest
-	(*Trace)(nil),                 // 3: hoptrace.v1.Trace
-	(*RuleOwner)(nil),             // 4: hoptrace.v1.RuleOwner
-	(*CreateTraceRequest)(nil),    // 5: hoptrace.v1.CreateTraceRequest
-	(*CreateTraceResponse)(nil),   // 6: hoptrace.v1.CreateTraceResponse
-	(*GetTraceRequest)(nil),       // 7: hoptrace.v1.GetTraceRequest
-	(*GetTraceResponse)(nil),      // 8: hoptrace.v1.GetTraceResponse
-	(*ListTracesRequest)(nil),     // 9: hoptrace.v1.ListTracesRequest
-	(*ListTracesResponse)(nil),    // 10: hoptrace.v1.ListTracesResponse
-	(*WatchTraceRequest)(nil),     // 11: hoptrace.v1.WatchTraceRequest
-	(*WatchTraceResponse)(nil),    // 12: hoptrace.v1.WatchTraceResponse
-	(*CancelTraceRequest)(nil),    // 13: hoptrace.v1.CancelTraceRequest
-	(*CancelTraceResponse)(nil),   // 14: hoptrace.v1.CancelTraceResponse
-	(*ListIncidentsRequest)(nil),  // 15: hoptrace.v1.ListIncidentsRequest
-	(*ListIncidentsResponse)(nil), // 16: hoptrace.v1.ListIncidentsResponse
-	(*Incident)(nil),              // 17: hoptrace.v1.Incident
-	(*GetStatusRequest)(nil),      // 18: hoptrace.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 19: hoptrace.v1.GetStatusResponse
-	(*ArchiveStatus)(nil),         // 20: hoptrace.v1.ArchiveStatus
-	(*ArchiveNodeStatus)(nil),     // 21: hoptrace.v1.ArchiveNodeStatus
-	(*ControllerStatus)(nil),      // 22: hoptrace.v1.ControllerStatus
-	(*CollectorStatus)(nil),       // 23: hoptrace.v1.CollectorStatus
-	(*Flow)(nil),                  // 24: hoptrace.v1.Flow
-	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
-	(*PacketFilter)(nil),          // 26: hoptrace.v1.PacketFilter
-	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
-	(*Verdict)(nil),               // 28: hoptrace.v1.Verdict
-	(*Evidence)(nil),              // 29: hoptrace.v1.Evidence
-	(*LateRecords)(nil),           // 30: hoptrace.v1.LateRecords
-	(*Uncertainty)(nil),           // 31: hoptrace.v1.Uncertainty
-	(Direction)(0),                // 32: hoptrace.v1.Direction
-	(Outcome)(0),                  // 33: hoptrace.v1.Outcome
-	(*Progress)(nil),              // 34: hoptrace.v1.Progress
-	(*UnreachableSwitch)(nil),     // 35: hoptrace.v1.UnreachableSwitch
-	(*LossSite)(nil),              // 36: hoptrace.v1.LossSite
+	(CauseScope)(0),               // 2: hoptrace.v1.CauseScope
+	(CauseSymptom)(0),             // 3: hoptrace.v1.CauseSymptom
+	(*TraceRequest)(nil),          // 4: hoptrace.v1.TraceRequest
+	(*Trace)(nil),                 // 5: hoptrace.v1.Trace
+	(*RuleOwner)(nil),             // 6: hoptrace.v1.RuleOwner
+	(*CreateTraceRequest)(nil),    // 7: hoptrace.v1.CreateTraceRequest
+	(*CreateTraceResponse)(nil),   // 8: hoptrace.v1.CreateTraceResponse
+	(*GetTraceRequest)(nil),       // 9: hoptrace.v1.GetTraceRequest
+	(*GetTraceResponse)(nil),      // 10: hoptrace.v1.GetTraceResponse
+	(*ListTracesRequest)(nil),     // 11: hoptrace.v1.ListTracesRequest
+	(*ListTracesResponse)(nil),    // 12: hoptrace.v1.ListTracesResponse
+	(*WatchTraceRequest)(nil),     // 13: hoptrace.v1.WatchTraceRequest
+	(*WatchTraceResponse)(nil),    // 14: hoptrace.v1.WatchTraceResponse
+	(*CancelTraceRequest)(nil),    // 15: hoptrace.v1.CancelTraceRequest
+	(*CancelTraceResponse)(nil),   // 16: hoptrace.v1.CancelTraceResponse
+	(*ListIncidentsRequest)(nil),  // 17: hoptrace.v1.ListIncidentsRequest
+	(*ListIncidentsResponse)(nil), // 18: hoptrace.v1.ListIncidentsResponse
+	(*Incident)(nil),              // 19: hoptrace.v1.Incident
+	(*CommonCause)(nil),           // 20: hoptrace.v1.CommonCause
+	(*GetStatusRequest)(nil),      // 21: hoptrace.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 22: hoptrace.v1.GetStatusResponse
+	(*ArchiveStatus)(nil),         // 23: hoptrace.v1.ArchiveStatus
+	(*ArchiveNodeStatus)(nil),     // 24: hoptrace.v1.ArchiveNodeStatus
+	(*ControllerStatus)(nil),      // 25: hoptrace.v1.ControllerStatus
+	(*CollectorStatus)(nil),       // 26: hoptrace.v1.CollectorStatus
+	(*Flow)(nil),                  // 27: hoptrace.v1.Flow
+	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
+	(*PacketFilter)(nil),          // 29: hoptrace.v1.PacketFilter
+	(*timestamppb.Timestamp)(nil), // 30: google.protobuf.Timestamp
+	(*Verdict)(nil),               // 31: hoptrace.v1.Verdict
+	(*Evidence)(nil),              // 32: hoptrace.v1.Evidence
+	(*LateRecords)(nil),           // 33: hoptrace.v1.LateRecords
+	(*Uncertainty)(nil),           // 34: hoptrace.v1.Uncertainty
+	(Direction)(0),                // 35: hoptrace.v1.Direction
+	(Outcome)(0),                  // 36: hoptrace.v1.Outcome
+	(*Progress)(nil),              // 37: hoptrace.v1.Progress
+	(*UnreachableSwitch)(nil),     // 38: hoptrace.v1.UnreachableSwitch
+	(*LossSite)(nil),              // 39: hoptrace.v1.LossSite
 }
 var file_hoptrace_v1_api_proto_depIdxs = []int32{
-	24, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
-	25, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
-	25, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
+	27, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
+	28, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
+	28, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
 	0,  // 3: hoptrace.v1.TraceRequest.directions:type_name -> hoptrace.v1.Directions
-	26, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
-	2,  // 5: hoptrace.v1.Trace.request:type_name -> hoptrace.v1.TraceRequest
-	27, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
-	28, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
-	27, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
-	29, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
-	30, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
-	31, // 11: hoptrace.v1.Trace.notices:type_name -> hoptrace.v1.Uncertainty
-	4,  // 12: hoptrace.v1.Trace.rule_owners:type_name -> hoptrace.v1.RuleOwner
-	32, // 13: hoptrace.v1.RuleOwner.direction:type_name -> hoptrace.v1.Direction
-	2,  // 14: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
+	29, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
+	4,  // 5: hoptrace.v1.Trace.request:type_name -> hoptrace.v1.TraceRequest
+	30, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
+	31, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
+	30, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
+	32, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
+	33, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
+	34, // 11: hoptrace.v1.Trace.notices:type_name -> hoptrace.v1.Uncertainty
+	6,  // 12: hoptrace.v1.Trace.rule_owners:type_name -> hoptrace.v1.RuleOwner
+	35, // 13: hoptrace.v1.RuleOwner.direction:type_name -> hoptrace.v1.Direction
+	4,  // 14: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
 	1,  // 15: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
-	3,  // 16: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	25, // 17: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
-	3,  // 18: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	33, // 19: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
-	27, // 20: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
-	27, // 21: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
-	27, // 22: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
-	3,  // 23: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
-	3,  // 24: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	34, // 25: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
-	3,  // 26: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	25, // 27: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
-	17, // 28: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
-	35, // 29: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	36, // 30: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
-	27, // 31: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
-	27, // 32: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
-	31, // 33: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
-	22, // 34: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
-	23, // 35: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
-	20, // 36: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
-	35, // 37: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	25, // 38: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
-	25, // 39: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
-	21, // 40: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
-	5,  // 41: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
-	7,  // 42: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
-	9,  // 43: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
-	11, // 44: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
-	13, // 45: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
-	15, // 46: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
-	18, // 47: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
-	6,  // 48: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
-	8,  // 49: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
-	10, // 50: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
-	12, // 51: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
-	14, // 52: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
-	16, // 53: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
-	19, // 54: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
-	48, // [48:55] is the sub-list for method output_type
-	41, // [41:48] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	5,  // 16: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	28, // 17: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
+	5,  // 18: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	36, // 19: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
+	30, // 20: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
+	30, // 21: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
+	30, // 22: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
+	5,  // 23: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
+	5,  // 24: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	37, // 25: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
+	5,  // 26: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	28, // 27: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
+	19, // 28: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
+	38, // 29: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	39, // 30: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
+	30, // 31: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
+	30, // 32: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
+	34, // 33: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
+	20, // 34: hoptrace.v1.Incident.common_cause:type_name -> hoptrace.v1.CommonCause
+	19, // 35: hoptrace.v1.Incident.members:type_name -> hoptrace.v1.Incident
+	38, // 36: hoptrace.v1.Incident.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	2,  // 37: hoptrace.v1.CommonCause.scope:type_name -> hoptrace.v1.CauseScope
+	3,  // 38: hoptrace.v1.CommonCause.symptom:type_name -> hoptrace.v1.CauseSymptom
+	25, // 39: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
+	26, // 40: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
+	23, // 41: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
+	38, // 42: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	28, // 43: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
+	28, // 44: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
+	24, // 45: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
+	7,  // 46: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
+	9,  // 47: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
+	11, // 48: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
+	13, // 49: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
+	15, // 50: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
+	17, // 51: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
+	21, // 52: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
+	8,  // 53: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
+	10, // 54: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
+	12, // 55: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
+	14, // 56: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
+	16, // 57: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
+	18, // 58: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
+	22, // 59: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
+	53, // [53:60] is the sub-list for method output_type
+	46, // [46:53] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_api_proto_init() }
@@ -2259,14 +2581,14 @@ func file_hoptrace_v1_api_proto_init() {
 	file_hoptrace_v1_evidence_proto_init()
 	file_hoptrace_v1_record_proto_init()
 	file_hoptrace_v1_verdict_proto_init()
-	file_hoptrace_v1_api_proto_msgTypes[19].OneofWrappers = []any{}
+	file_hoptrace_v1_api_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_api_proto_rawDesc), len(file_hoptrace_v1_api_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   22,
+			NumEnums:      4,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,9 @@ type Switch struct {
 	// Optional. Only switches with the same value can take over each other's tunnel address. Without a value, every other
 	// switch without one in the same router_ids or gateway_ids can.
 	FailoverGroup string `protobuf:"bytes,3,opt,name=failover_group,json=failoverGroup,proto3" json:"failover_group,omitempty"`
+	// Optional. Incidents are grouped by them; no verdict depends on them. A rack's name counts within its zone.
+	Zone          string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
+	Rack          string `protobuf:"bytes,181,opt,name=rack,proto3" json:"rack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +83,20 @@ func (x *Switch) GetAgentAddress() string {
 func (x *Switch) GetFailoverGroup() string {
 	if x != nil {
 		return x.FailoverGroup
+	}
+	return ""
+}
+
+func (x *Switch) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Switch) GetRack() string {
+	if x != nil {
+		return x.Rack
 	}
 	return ""
 }
@@ -813,11 +830,13 @@ var File_hoptrace_v1_inventory_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_inventory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bhoptrace/v1/inventory.proto\x12\vhoptrace.v1\"d\n" +
+	"\x1bhoptrace/v1/inventory.proto\x12\vhoptrace.v1\"\x8e\x01\n" +
 	"\x06Switch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\ragent_address\x18\x02 \x01(\tR\fagentAddress\x12%\n" +
-	"\x0efailover_group\x18\x03 \x01(\tR\rfailoverGroup\"q\n" +
+	"\x0efailover_group\x18\x03 \x01(\tR\rfailoverGroup\x12\x13\n" +
+	"\x04zone\x18\xb4\x01 \x01(\tR\x04zone\x12\x13\n" +
+	"\x04rack\x18\xb5\x01 \x01(\tR\x04rack\"q\n" +
 	"\aNetwork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
