@@ -35,6 +35,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [early-ends](early-ends.md) | End marking once a loss has lasted 5 s and 66 packets are marked | Lossy traces wait 18 s instead of 44 in the simulation. 0.6% of its traces omit a site that began to lose packets later |
 | [restarts](restarts.md) | Pause marking while a hop is down, and keep records in a file that outlives the agent | Conclusive share from 93.4% to about 99%. Later packets replace the provisional ones that a reboot leaves unproven |
 | [attachment](attachment.md) | One invariant for late records, instead of special cases | A relaxed check was withdrawn; its replacement excuses no injected defect |
+| [stored-wording](stored-wording.md) | The committing controller stores a verdict's wording beside it | An upgrade cannot change it, for 122 bytes in the archive and the time of one read |
 | [verdict-wording](verdict-wording.md) | Headline, next step and lists render one list of groups, ordered by size | An unproven group can lead, and the three cannot disagree |
 | [untrue-reasons](untrue-reasons.md) | Measure what a sample leaves out, and bound it by the probability of missing a loss | `no_loss` no longer covers pauses of marking, and no reason accuses a switch that had no time to answer |
 

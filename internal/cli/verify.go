@@ -16,6 +16,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	"github.com/curiocloud/hoptrace/internal/verdict/proof"
+	"github.com/curiocloud/hoptrace/internal/version"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -30,6 +31,8 @@ type verificationJSON struct {
 	Error    string `json:"error,omitempty"`
 	// UnrecordedPremises are those that the evidence of an earlier release has no data on.
 	UnrecordedPremises []proof.PremiseName `json:"unrecorded_premises,omitempty"`
+	// UncomparedWordingRelease is set if another version has stored the wording of the export.
+	UncomparedWordingRelease *string `json:"uncompared_wording_release,omitempty"`
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -49,17 +52,26 @@ func newVerifyCommand() *cobra.Command {
 		if err != nil {
 			return markInvalid(fmt.Errorf("%s: %w", arguments[0], err))
 		}
+		// The wording is not signed, so only that which this program derives is printed.
+		storedWording := trace.GetWording()
+		trace.Wording = nil
 		result := verificationJSON{ID: trace.GetId(), Verified: true, Summary: explain.FormatSummary(trace)}
 		line := "VERIFIED: the evidence of trace " + result.ID + " gives its verdict. " + result.Summary
 		var exit error
 		unrecorded, err := verdict.VerifyPremises(trace.GetVerdict(), trace.GetEvidence())
 		if result.UnrecordedPremises = unrecorded; len(unrecorded) > 0 {
 			line += fmt.Sprintf(" Its evidence has version %d, which does not record the premises %s.", trace.GetEvidence().GetFormatVersion(), unrecorded)
-		} else if version := trace.GetEvidence().GetFormatVersion(); version != fact.FormatVersion {
-			line += fmt.Sprintf(" Its evidence has version %d, so it was checked by the weaker rules of an earlier release.", version)
+		} else if formatVersion := trace.GetEvidence().GetFormatVersion(); formatVersion != fact.FormatVersion {
+			line += fmt.Sprintf(" Its evidence has version %d, so it was checked by the weaker rules of an earlier release.", formatVersion)
 		}
 		if err == nil {
 			err = checkExport(trace)
+		}
+		if release := storedWording.GetRelease(); storedWording != nil && release != version.Get() {
+			result.UncomparedWordingRelease = &release
+			line += fmt.Sprintf(" The wording in the file is that of version %q, and was not compared.", release)
+		} else if err == nil {
+			err = checkWording(trace, storedWording)
 		}
 		if err != nil {
 			result = verificationJSON{ID: trace.GetId(), Error: err.Error()}
@@ -107,8 +119,7 @@ func readExport(input io.Reader) (*pb.Trace, error) {
 // minFixedExportFormatVersion is the first format of evidence whose ID and wording no later release changes.
 const minFixedExportFormatVersion = 4
 
-// checkExport checks that the evidence, which is well formed, belongs to the request, and that the exported wording is
-// that of the verdict.
+// checkExport checks that the evidence, which is well formed, belongs to the request.
 func checkExport(trace *pb.Trace) error {
 	request, evidence := trace.GetRequest(), trace.GetEvidence()
 	origin := evidence.GetOrigins()[0]
@@ -130,12 +141,25 @@ func checkExport(trace *pb.Trace) error {
 		return fmt.Errorf("the evidence starts at port %q, but the request names %q", origin.GetPort(), explain.FormatPort(trace))
 	case !isSameFlow(origin.GetSelector(), request.GetFlow(), trace.GetInbound()):
 		return fmt.Errorf("the evidence is of the flow %s, but the request names %s", explain.FormatFlow(origin.GetSelector()), explain.FormatFlow(request.GetFlow()))
-	case evidence.GetFormatVersion() < minFixedExportFormatVersion:
+	}
+	return nil
+}
+
+// checkWording compares the exported texts with those that this program derives. trace.Wording must be nil; stored is its exported value.
+func checkWording(trace *pb.Trace, stored *pb.Wording) error {
+	switch {
+	case trace.GetEvidence().GetFormatVersion() < minFixedExportFormatVersion:
 		// An earlier release may have worded the export. The command prints its own wording.
 	case trace.GetSummary() != "" && trace.GetSummary() != explain.FormatSummary(trace):
 		return fmt.Errorf("summary is %q, but this version words the verdict as %q", trace.GetSummary(), explain.FormatSummary(trace))
 	case trace.GetNextStep() != "" && trace.GetNextStep() != explain.FormatNextStep(trace):
 		return fmt.Errorf("next_step is %q, but this version words it as %q", trace.GetNextStep(), explain.FormatNextStep(trace))
+	case stored.GetHeadline() != "" && stored.GetHeadline() != explain.FormatHeadline(trace):
+		return fmt.Errorf("wording.headline is %q, but this version words it as %q", stored.GetHeadline(), explain.FormatHeadline(trace))
+	case stored.GetFormNextStep() != "" && stored.GetFormNextStep() != explain.FormatNextStepWith(trace, explain.FormLabels):
+		return fmt.Errorf("wording.form_next_step is %q, but this version words it as %q", stored.GetFormNextStep(), explain.FormatNextStepWith(trace, explain.FormLabels))
+	case stored.GetSummary()+stored.GetNextStep() != "":
+		return errors.New("wording has a summary or a next_step, which an export has only beside it")
 	}
 	return nil
 }

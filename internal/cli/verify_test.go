@@ -13,6 +13,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/verdict"
 	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 	"github.com/curiocloud/hoptrace/internal/verdict/fact"
+	"github.com/curiocloud/hoptrace/internal/version"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -32,7 +33,8 @@ func loadExport(t *testing.T) *pb.Trace {
 		Id: traceid.Format(mark.Tag(evidence.GetTag())), Tag: evidence.GetTag(), Evidence: evidence, Verdict: proto.CloneOf(verdict.Decide(evidence)),
 		Request: &pb.TraceRequest{Vm: "vm-3", Nic: "eth0", PacketCap: 300, Flow: proto.CloneOf(evidence.GetOrigins()[0].GetSelector())},
 	}
-	trace.Summary, trace.NextStep = explain.FormatSummary(trace), explain.FormatNextStep(trace)
+	trace.Wording = explain.BuildWording(trace, version.Get())
+	explain.SetWording(trace)
 	return trace
 }
 
@@ -43,6 +45,12 @@ func TestVerifyAcceptsExports(t *testing.T) {
 		runWithInput(t.Context(), text, "verify", "-").assert(t, exitSuccess, "VERIFIED", "denied at host-3: rule 120")
 	}
 	runWithInput(t.Context(), export, "verify", "-", "-o", "json").assert(t, exitSuccess, `"verified": true`)
+}
+
+func TestVerifyPrintsItsOwnWordingForAnExportOfAnotherVersion(t *testing.T) {
+	trace := loadExport(t)
+	trace.Wording.Release, trace.Summary = "9.9.9", "Other words."
+	runWithInput(t.Context(), protojson.Format(trace), "verify", "-").assert(t, exitSuccess, "denied at host-3: rule 120", `version "9.9.9", and was not compared`)
 }
 
 func TestVerifyRejectsAlteredExports(t *testing.T) {
@@ -66,6 +74,9 @@ func TestVerifyRejectsAlteredExports(t *testing.T) {
 		"10.9.9.9":       func(trace *pb.Trace) { trace.Request.Flow.DestinationAddress = "10.9.9.9" },
 		"summary is":     func(trace *pb.Trace) { trace.Summary = "No loss." },
 		"next_step is":   func(trace *pb.Trace) { trace.NextStep = "Replace router-2." },
+		"headline is":    func(trace *pb.Trace) { trace.Wording.Headline = "No loss." },
+		"form_next_step": func(trace *pb.Trace) { trace.Wording.FormNextStep = "Replace router-2." },
+		"only beside it": func(trace *pb.Trace) { trace.Wording.Summary = "No loss." },
 	} {
 		trace := loadExport(t)
 		alter(trace)

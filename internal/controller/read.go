@@ -190,6 +190,6 @@ func (c *Controller) resolveID(ctx context.Context, id string) (mark.Tag, error)
 }
 
 func explainTrace(trace *pb.Trace) *pb.Trace {
-	trace.Summary, trace.NextStep = explain.FormatSummary(trace), explain.FormatNextStep(trace)
+	explain.SetWording(trace)
 	return trace
 }

@@ -52,7 +52,7 @@ func NewFilter(view *table.View, tenants []string) *Filter {
 }
 
 // Redact changes trace, and progress unless that is nil.
-// It does not change the trace's wording, which must be derived afterwards.
+// If it hides anything, it removes the trace's wording, which must be derived afterwards.
 func (f *Filter) Redact(ctx context.Context, trace *pb.Trace, progress *pb.Progress) error {
 	f.owner.ctx = ctx
 	r := &redactor{owner: &f.owner, trace: trace, knownAddresses: map[netip.Addr]bool{}}
@@ -76,6 +76,7 @@ func (f *Filter) Redact(ctx context.Context, trace *pb.Trace, progress *pb.Progr
 	}
 	if trace.GetIsRedacted() || r.isNearEndLost || r.isSenderLost || !r.ownsRecords() || r.isIdleWithUnknownPeer() {
 		trace.Evidence, trace.LateRecords, trace.IsRedacted = nil, nil, true
+		trace.Wording, trace.Summary, trace.NextStep = nil, "", ""
 	}
 	return r.err
 }

@@ -40,7 +40,7 @@ type Record struct {
 	IsActive, IsEvidenceExpired bool
 }
 
-// Decode leaves summary and next_step empty.
+// Decode leaves summary and next_step to explain.SetWording.
 func (r Record) Decode() (*pb.Trace, error) {
 	trace, _, err := r.decode()
 	return trace, err
@@ -56,6 +56,10 @@ func (r Record) decode() (*pb.Trace, *pb.StoredTrace, error) {
 	} else if trace.VerdictTime != nil {
 		trace.Verdict, trace.RuleOwners = &pb.Verdict{}, r.Trace.GetRuleOwners()
 		err = errors.Join(err, layout.DecodeMessage(r.Trace.GetVerdict(), trace.Verdict))
+		if encoded := r.Trace.GetWording(); len(encoded) > 0 {
+			trace.Wording = &pb.Wording{}
+			err = errors.Join(err, layout.DecodeMessage(encoded, trace.Wording))
+		}
 	}
 	if r.Evidence != nil && r.Evidence.Evidence != nil {
 		trace.Evidence = &pb.Evidence{}
@@ -215,6 +219,9 @@ func (s *Store) buildRecord(ctx context.Context, source *recordSource, includeEv
 	} else {
 		trace.VerdictTime, trace.Verdict = stored.GetVerdictTime(), decompressValue(stored.GetVerdict(), &trace.IsDamaged)
 		trace.RuleOwners = stored.GetRuleOwners()
+		if len(stored.GetWording()) > 0 {
+			trace.Wording = decompressValue(stored.GetWording(), &trace.IsDamaged)
+		}
 	}
 	if lastLateKey != nil {
 		trace.LateRecordCount = layout.ParseLateRecordCount(lastLateKey)

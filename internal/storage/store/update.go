@@ -38,7 +38,7 @@ type Proposal struct {
 // failure other than a changed version, unless ctx ends first. That is a *SpaceRequest if the update has to wait for
 // space. The caller has checked a verdict against its evidence.
 func (s *Store) SubmitUpdate(ctx context.Context, proposal Proposal, handleResult func(error)) {
-	change, err := prepareChange(proposal)
+	change, err := s.prepareChange(proposal)
 	if err != nil {
 		handleResult(err)
 		return
@@ -59,8 +59,8 @@ func (s *Store) SubmitUpdate(ctx context.Context, proposal Proposal, handleResul
 			s.batcher.submit(ctx, request, finish)
 		}
 	}
-	if len(change.verdict.GetEvidence()) > maxEvidencePartBytes || change.denial != nil {
-		go submit() // It writes the parts or reads the inventory first, and ends with ctx.
+	if change.needsEtcdRequest() {
+		go submit() // It ends with ctx.
 	} else {
 		submit()
 	}
@@ -74,7 +74,7 @@ func (s *Store) UpdateTrace(
 	current, err := s.readActiveTrace(ctx, tag)
 	if current != nil && current.Version == expectedVersion {
 		var change *traceChange
-		if change, err = prepareChange(Proposal{Tag: tag, Previous: current, Update: update, WriteID: rand.Uint64(), Time: time.Now()}); err == nil {
+		if change, err = s.prepareChange(Proposal{Tag: tag, Previous: current, Update: update, WriteID: rand.Uint64(), Time: time.Now()}); err == nil {
 			current, applied, err = s.commitTraceChange(ctx, change)
 		}
 	}
@@ -112,8 +112,14 @@ type traceChange struct {
 	update   *pb.StoredUpdate
 	// verdict is nil unless the proposal decides the trace.
 	verdict *pb.StoredVerdict
-	// denial is that verdict, if it names a rule whose owners are to be stored.
-	denial *pb.Verdict
+	// decided is that verdict, and request is the result of getLoggedRequest.
+	decided *pb.Verdict
+	request []byte
+}
+
+// needsEtcdRequest reports whether buildWrite writes parts of the evidence, or reads the request or the inventory.
+func (c *traceChange) needsEtcdRequest() bool {
+	return c.verdict != nil && (len(c.verdict.GetEvidence()) > maxEvidencePartBytes || c.request == nil || ruleowner.HasRefusedPacket(c.decided))
 }
 
 func newTraceChange(proposal Proposal, state *pb.TraceState) *traceChange {
@@ -128,7 +134,7 @@ func (c *traceChange) addValue(key string, value []byte) {
 	c.update.Values = append(c.update.Values, &pb.BackupValue{Key: []byte(key), Value: value})
 }
 
-func prepareChange(proposal Proposal) (*traceChange, error) {
+func (s *Store) prepareChange(proposal Proposal) (*traceChange, error) {
 	previous, update := proposal.Previous, proposal.Update
 	state, err := commit.Apply(previous.Plan, previous.State, update)
 	if err != nil {
@@ -145,9 +151,7 @@ func prepareChange(proposal Proposal) (*traceChange, error) {
 			return nil, fmt.Errorf("%w: verdict or evidence: %w", ErrInvalidUpdate, err)
 		}
 		change.verdict = &pb.StoredVerdict{VerdictTime: timestamppb.New(proposal.Time), Verdict: verdict, Evidence: evidence}
-		if ruleowner.HasRefusedPacket(update.GetVerdict()) {
-			change.denial = update.GetVerdict()
-		}
+		change.decided, change.request = update.GetVerdict(), s.getLoggedRequest(proposal.Tag)
 	}
 	if len(update.GetLateRecords()) > 0 {
 		compressed, err := layout.CompressMessage(&pb.StoredLateRecords{LateRecords: update.GetLateRecords()})
@@ -169,10 +173,13 @@ func newUpdateWrite(update *pb.StoredUpdate, priority priority) (*write, error) 
 
 // buildWrite first stores the evidence of change, if that does not fit.
 func (s *Store) buildWrite(ctx context.Context, change *traceChange) (*write, error) {
-	if change.denial != nil {
+	if ruleowner.HasRefusedPacket(change.decided) {
 		change.verdict.RuleOwners = s.findRuleOwners(ctx, change)
 	}
 	if change.verdict != nil {
+		if err := s.addWording(ctx, change); err != nil {
+			return nil, err
+		}
 		if err := s.storeEvidence(ctx, change.tag, change.previous, change.verdict); err != nil {
 			return nil, err
 		}

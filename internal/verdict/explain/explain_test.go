@@ -188,12 +188,12 @@ func TestEvidenceTables(t *testing.T) {
 }
 
 // BenchmarkAPIWording measures what every read of a trace costs a controller.
-func BenchmarkAPIWording(b *testing.B) {
-	for _, name := range []string{"denied", "counted", "eight-hops"} {
+func BenchmarkBuildWording(b *testing.B) {
+	for _, name := range []string{"denied", "counted", "eight-hops", "no-loss"} {
 		trace := apitest.GetExample(name)
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				trace.Summary, trace.NextStep = FormatSummary(trace), FormatNextStep(trace)
+				BuildWording(trace, "")
 			}
 		})
 	}

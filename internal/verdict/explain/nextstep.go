@@ -24,12 +24,8 @@ var (
 	}
 )
 
-// FormatNextStep returns FormatNextStepWith for FlagNames.
-func FormatNextStep(trace *pb.Trace) string { return FormatNextStepWith(trace, FlagNames) }
-
-// FormatNextStepWith returns what to do about the verdict of trace, or "" while it runs. It has a step for each group
-// of packets and each delay in the headline, in the same order.
-func FormatNextStepWith(trace *pb.Trace, names OptionNames) string {
+// deriveNextStep has a step for each group of packets and each delay in the headline, in the same order.
+func deriveNextStep(trace *pb.Trace, names OptionNames) string {
 	verdict, w := trace.GetVerdict(), wording{trace, names}
 	if verdict == nil {
 		return ""

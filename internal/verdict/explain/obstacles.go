@@ -8,7 +8,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// The wording of a stored verdict does not change, so the advice of this file is given only from evidence format 5 on.
+// A verdict of 0.3.0 or earlier has no stored wording and must keep its own, so the advice of this file is given only from evidence format 5 on.
 
 // usesFormat5Wording is true for a running trace, which has no verdict yet.
 func (w wording) usesFormat5Wording() bool {

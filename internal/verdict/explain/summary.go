@@ -18,15 +18,12 @@ type wording struct {
 	names OptionNames
 }
 
-// FormatSummary returns the verdict of trace in a few sentences, or "" while it runs. It reads trace.Verdict,
-// trace.Request and trace.SubmitTime.
-func FormatSummary(trace *pb.Trace) string { return wording{trace: trace}.summarizeVerdict("") }
+func deriveSummary(trace *pb.Trace) string { return wording{trace: trace}.summarizeVerdict("") }
 
 // The prefixes of the summary of a direction whose outcome names no loss site.
 var outcomePrefixes = map[pb.Outcome]string{pb.Outcome_no_loss: "no loss: ", pb.Outcome_inconclusive: "inconclusive, "}
 
-// FormatHeadline returns FormatSummary for display next to the outcome, which it does not repeat.
-func FormatHeadline(trace *pb.Trace) string {
+func deriveHeadline(trace *pb.Trace) string {
 	return wording{trace: trace}.summarizeVerdict(outcomePrefixes[trace.GetVerdict().GetOutcome()])
 }
 

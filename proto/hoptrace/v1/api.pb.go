@@ -456,7 +456,9 @@ type Trace struct {
 	// and the late records. The stored trace is whole.
 	IsRedacted bool `protobuf:"varint,30,opt,name=is_redacted,json=isRedacted,proto3" json:"is_redacted,omitempty"`
 	// Internal to a controller. No reply has it.
-	RuleOwners    []*RuleOwner `protobuf:"bytes,61,rep,name=rule_owners,json=ruleOwners,proto3" json:"rule_owners,omitempty"`
+	RuleOwners []*RuleOwner `protobuf:"bytes,61,rep,name=rule_owners,json=ruleOwners,proto3" json:"rule_owners,omitempty"`
+	// Present if summary and next_step were stored with the verdict. A verdict of 0.3.0 or earlier has none, nor has a redacted one.
+	Wording       *Wording `protobuf:"bytes,145,opt,name=wording,proto3" json:"wording,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +626,94 @@ func (x *Trace) GetRuleOwners() []*RuleOwner {
 	return nil
 }
 
+func (x *Trace) GetWording() *Wording {
+	if x != nil {
+		return x.Wording
+	}
+	return nil
+}
+
+// Wording is the text of a verdict, as the controller that committed it wrote it.
+type Wording struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of that controller.
+	Release string `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	// A reply has these two in its Trace instead.
+	Summary  string `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	NextStep string `protobuf:"bytes,3,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
+	// summary without the outcome. If it is empty, summary is shown.
+	Headline string `protobuf:"bytes,4,opt,name=headline,proto3" json:"headline,omitempty"`
+	// next_step with the labels of the web form in place of flags. If it is empty, next_step is shown.
+	FormNextStep  string `protobuf:"bytes,5,opt,name=form_next_step,json=formNextStep,proto3" json:"form_next_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wording) Reset() {
+	*x = Wording{}
+	mi := &file_hoptrace_v1_api_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wording) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wording) ProtoMessage() {}
+
+func (x *Wording) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_api_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wording.ProtoReflect.Descriptor instead.
+func (*Wording) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Wording) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Wording) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
+func (x *Wording) GetNextStep() string {
+	if x != nil {
+		return x.NextStep
+	}
+	return ""
+}
+
+func (x *Wording) GetHeadline() string {
+	if x != nil {
+		return x.Headline
+	}
+	return ""
+}
+
+func (x *Wording) GetFormNextStep() string {
+	if x != nil {
+		return x.FormNextStep
+	}
+	return ""
+}
+
 // RuleOwner has the tenants whose rule a loss site may name, by the inventory at the verdict's commit. A caller who is
 // limited to tenants sees the rule only with all of them.
 type RuleOwner struct {
@@ -637,7 +727,7 @@ type RuleOwner struct {
 
 func (x *RuleOwner) Reset() {
 	*x = RuleOwner{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +739,7 @@ func (x *RuleOwner) String() string {
 func (*RuleOwner) ProtoMessage() {}
 
 func (x *RuleOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +752,7 @@ func (x *RuleOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleOwner.ProtoReflect.Descriptor instead.
 func (*RuleOwner) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RuleOwner) GetDirection() Direction {
@@ -700,7 +790,7 @@ type CreateTraceRequest struct {
 
 func (x *CreateTraceRequest) Reset() {
 	*x = CreateTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +802,7 @@ func (x *CreateTraceRequest) String() string {
 func (*CreateTraceRequest) ProtoMessage() {}
 
 func (x *CreateTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +815,7 @@ func (x *CreateTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTraceRequest.ProtoReflect.Descriptor instead.
 func (*CreateTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateTraceRequest) GetRequest() *TraceRequest {
@@ -767,7 +857,7 @@ type CreateTraceResponse struct {
 
 func (x *CreateTraceResponse) Reset() {
 	*x = CreateTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +869,7 @@ func (x *CreateTraceResponse) String() string {
 func (*CreateTraceResponse) ProtoMessage() {}
 
 func (x *CreateTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +882,7 @@ func (x *CreateTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTraceResponse.ProtoReflect.Descriptor instead.
 func (*CreateTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateTraceResponse) GetTrace() *Trace {
@@ -821,7 +911,7 @@ type GetTraceRequest struct {
 
 func (x *GetTraceRequest) Reset() {
 	*x = GetTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +923,7 @@ func (x *GetTraceRequest) String() string {
 func (*GetTraceRequest) ProtoMessage() {}
 
 func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +936,7 @@ func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceRequest.ProtoReflect.Descriptor instead.
 func (*GetTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetTraceRequest) GetId() string {
@@ -879,7 +969,7 @@ type GetTraceResponse struct {
 
 func (x *GetTraceResponse) Reset() {
 	*x = GetTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +981,7 @@ func (x *GetTraceResponse) String() string {
 func (*GetTraceResponse) ProtoMessage() {}
 
 func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +994,7 @@ func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceResponse.ProtoReflect.Descriptor instead.
 func (*GetTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetTraceResponse) GetTrace() *Trace {
@@ -941,7 +1031,7 @@ type ListTracesRequest struct {
 
 func (x *ListTracesRequest) Reset() {
 	*x = ListTracesRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1043,7 @@ func (x *ListTracesRequest) String() string {
 func (*ListTracesRequest) ProtoMessage() {}
 
 func (x *ListTracesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1056,7 @@ func (x *ListTracesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTracesRequest.ProtoReflect.Descriptor instead.
 func (*ListTracesRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListTracesRequest) GetPageSize() uint32 {
@@ -1080,7 +1170,7 @@ type ListTracesResponse struct {
 
 func (x *ListTracesResponse) Reset() {
 	*x = ListTracesResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1182,7 @@ func (x *ListTracesResponse) String() string {
 func (*ListTracesResponse) ProtoMessage() {}
 
 func (x *ListTracesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1195,7 @@ func (x *ListTracesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTracesResponse.ProtoReflect.Descriptor instead.
 func (*ListTracesResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListTracesResponse) GetTraces() []*Trace {
@@ -1138,7 +1228,7 @@ type WatchTraceRequest struct {
 
 func (x *WatchTraceRequest) Reset() {
 	*x = WatchTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1240,7 @@ func (x *WatchTraceRequest) String() string {
 func (*WatchTraceRequest) ProtoMessage() {}
 
 func (x *WatchTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1253,7 @@ func (x *WatchTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTraceRequest.ProtoReflect.Descriptor instead.
 func (*WatchTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchTraceRequest) GetId() string {
@@ -1183,7 +1273,7 @@ type WatchTraceResponse struct {
 
 func (x *WatchTraceResponse) Reset() {
 	*x = WatchTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1285,7 @@ func (x *WatchTraceResponse) String() string {
 func (*WatchTraceResponse) ProtoMessage() {}
 
 func (x *WatchTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1298,7 @@ func (x *WatchTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTraceResponse.ProtoReflect.Descriptor instead.
 func (*WatchTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchTraceResponse) GetTrace() *Trace {
@@ -1234,7 +1324,7 @@ type CancelTraceRequest struct {
 
 func (x *CancelTraceRequest) Reset() {
 	*x = CancelTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1336,7 @@ func (x *CancelTraceRequest) String() string {
 func (*CancelTraceRequest) ProtoMessage() {}
 
 func (x *CancelTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1349,7 @@ func (x *CancelTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTraceRequest.ProtoReflect.Descriptor instead.
 func (*CancelTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CancelTraceRequest) GetId() string {
@@ -1278,7 +1368,7 @@ type CancelTraceResponse struct {
 
 func (x *CancelTraceResponse) Reset() {
 	*x = CancelTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1380,7 @@ func (x *CancelTraceResponse) String() string {
 func (*CancelTraceResponse) ProtoMessage() {}
 
 func (x *CancelTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1393,7 @@ func (x *CancelTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTraceResponse.ProtoReflect.Descriptor instead.
 func (*CancelTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CancelTraceResponse) GetTrace() *Trace {
@@ -1327,7 +1417,7 @@ type ListIncidentsRequest struct {
 
 func (x *ListIncidentsRequest) Reset() {
 	*x = ListIncidentsRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1429,7 @@ func (x *ListIncidentsRequest) String() string {
 func (*ListIncidentsRequest) ProtoMessage() {}
 
 func (x *ListIncidentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1442,7 @@ func (x *ListIncidentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncidentsRequest.ProtoReflect.Descriptor instead.
 func (*ListIncidentsRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListIncidentsRequest) GetPeriod() *durationpb.Duration {
@@ -1393,7 +1483,7 @@ type ListIncidentsResponse struct {
 
 func (x *ListIncidentsResponse) Reset() {
 	*x = ListIncidentsResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1495,7 @@ func (x *ListIncidentsResponse) String() string {
 func (*ListIncidentsResponse) ProtoMessage() {}
 
 func (x *ListIncidentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1508,7 @@ func (x *ListIncidentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncidentsResponse.ProtoReflect.Descriptor instead.
 func (*ListIncidentsResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListIncidentsResponse) GetIncidents() []*Incident {
@@ -1481,7 +1571,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1583,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1596,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Incident) GetSite() *LossSite {
@@ -1630,7 +1720,7 @@ type CommonCause struct {
 
 func (x *CommonCause) Reset() {
 	*x = CommonCause{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1732,7 @@ func (x *CommonCause) String() string {
 func (*CommonCause) ProtoMessage() {}
 
 func (x *CommonCause) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1745,7 @@ func (x *CommonCause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommonCause.ProtoReflect.Descriptor instead.
 func (*CommonCause) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommonCause) GetScope() CauseScope {
@@ -1701,7 +1791,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1803,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1816,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 type GetStatusResponse struct {
@@ -1754,7 +1844,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1856,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1869,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetStatusResponse) GetVersion() string {
@@ -1902,7 +1992,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2004,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2017,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ArchiveStatus) GetLocation() string {
@@ -2016,7 +2106,7 @@ type ArchiveNodeStatus struct {
 
 func (x *ArchiveNodeStatus) Reset() {
 	*x = ArchiveNodeStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2118,7 @@ func (x *ArchiveNodeStatus) String() string {
 func (*ArchiveNodeStatus) ProtoMessage() {}
 
 func (x *ArchiveNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2131,7 @@ func (x *ArchiveNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveNodeStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveNodeStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArchiveNodeStatus) GetName() string {
@@ -2099,7 +2189,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2201,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2214,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -2173,7 +2263,7 @@ type CollectorStatus struct {
 
 func (x *CollectorStatus) Reset() {
 	*x = CollectorStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2275,7 @@ func (x *CollectorStatus) String() string {
 func (*CollectorStatus) ProtoMessage() {}
 
 func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2288,7 @@ func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorStatus.ProtoReflect.Descriptor instead.
 func (*CollectorStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CollectorStatus) GetName() string {
@@ -2247,7 +2337,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x06tenant\x18\r \x01(\tR\x06tenant\x12\x18\n" +
 	"\anetwork\x18\x0e \x01(\tR\anetwork\x12)\n" +
 	"\x10defaulted_fields\x18\x0f \x03(\tR\x0fdefaultedFields\x12\x1a\n" +
-	"\bis_batch\x18\xa0\x01 \x01(\bR\aisBatch\"\x9d\x06\n" +
+	"\bis_batch\x18\xa0\x01 \x01(\bR\aisBatch\"\xce\x06\n" +
 	"\x05Trace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\arequest\x18\x02 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12\x10\n" +
@@ -2271,7 +2361,14 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\vis_redacted\x18\x1e \x01(\bR\n" +
 	"isRedacted\x127\n" +
 	"\vrule_owners\x18= \x03(\v2\x16.hoptrace.v1.RuleOwnerR\n" +
-	"ruleOwnersJ\x04\b<\x10=\"z\n" +
+	"ruleOwners\x12/\n" +
+	"\awording\x18\x91\x01 \x01(\v2\x14.hoptrace.v1.WordingR\awordingJ\x04\b<\x10=\"\x9c\x01\n" +
+	"\aWording\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12\x18\n" +
+	"\asummary\x18\x02 \x01(\tR\asummary\x12\x1b\n" +
+	"\tnext_step\x18\x03 \x01(\tR\bnextStep\x12\x1a\n" +
+	"\bheadline\x18\x04 \x01(\tR\bheadline\x12$\n" +
+	"\x0eform_next_step\x18\x05 \x01(\tR\fformNextStep\"z\n" +
 	"\tRuleOwner\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1d\n" +
 	"\n" +
@@ -2461,7 +2558,7 @@ func file_hoptrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_hoptrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_hoptrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_hoptrace_v1_api_proto_goTypes = []any{
 	(Directions)(0),               // 0: hoptrace.v1.Directions
 	(EarlierAttempts)(0),          // 1: hoptrace.v1.EarlierAttempts
@@ -2469,107 +2566,109 @@ var file_hoptrace_v1_api_proto_goTypes = []any{
 	(CauseSymptom)(0),             // 3: hoptrace.v1.CauseSymptom
 	(*TraceRequest)(nil),          // 4: hoptrace.v1.TraceRequest
 	(*Trace)(nil),                 // 5: hoptrace.v1.Trace
-	(*RuleOwner)(nil),             // 6: hoptrace.v1.RuleOwner
-	(*CreateTraceRequest)(nil),    // 7: hoptrace.v1.CreateTraceRequest
-	(*CreateTraceResponse)(nil),   // 8: hoptrace.v1.CreateTraceResponse
-	(*GetTraceRequest)(nil),       // 9: hoptrace.v1.GetTraceRequest
-	(*GetTraceResponse)(nil),      // 10: hoptrace.v1.GetTraceResponse
-	(*ListTracesRequest)(nil),     // 11: hoptrace.v1.ListTracesRequest
-	(*ListTracesResponse)(nil),    // 12: hoptrace.v1.ListTracesResponse
-	(*WatchTraceRequest)(nil),     // 13: hoptrace.v1.WatchTraceRequest
-	(*WatchTraceResponse)(nil),    // 14: hoptrace.v1.WatchTraceResponse
-	(*CancelTraceRequest)(nil),    // 15: hoptrace.v1.CancelTraceRequest
-	(*CancelTraceResponse)(nil),   // 16: hoptrace.v1.CancelTraceResponse
-	(*ListIncidentsRequest)(nil),  // 17: hoptrace.v1.ListIncidentsRequest
-	(*ListIncidentsResponse)(nil), // 18: hoptrace.v1.ListIncidentsResponse
-	(*Incident)(nil),              // 19: hoptrace.v1.Incident
-	(*CommonCause)(nil),           // 20: hoptrace.v1.CommonCause
-	(*GetStatusRequest)(nil),      // 21: hoptrace.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 22: hoptrace.v1.GetStatusResponse
-	(*ArchiveStatus)(nil),         // 23: hoptrace.v1.ArchiveStatus
-	(*ArchiveNodeStatus)(nil),     // 24: hoptrace.v1.ArchiveNodeStatus
-	(*ControllerStatus)(nil),      // 25: hoptrace.v1.ControllerStatus
-	(*CollectorStatus)(nil),       // 26: hoptrace.v1.CollectorStatus
-	(*Flow)(nil),                  // 27: hoptrace.v1.Flow
-	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
-	(*PacketFilter)(nil),          // 29: hoptrace.v1.PacketFilter
-	(*timestamppb.Timestamp)(nil), // 30: google.protobuf.Timestamp
-	(*Verdict)(nil),               // 31: hoptrace.v1.Verdict
-	(*Evidence)(nil),              // 32: hoptrace.v1.Evidence
-	(*LateRecords)(nil),           // 33: hoptrace.v1.LateRecords
-	(*Uncertainty)(nil),           // 34: hoptrace.v1.Uncertainty
-	(Direction)(0),                // 35: hoptrace.v1.Direction
-	(Outcome)(0),                  // 36: hoptrace.v1.Outcome
-	(*Progress)(nil),              // 37: hoptrace.v1.Progress
-	(*UnreachableSwitch)(nil),     // 38: hoptrace.v1.UnreachableSwitch
-	(*LossSite)(nil),              // 39: hoptrace.v1.LossSite
+	(*Wording)(nil),               // 6: hoptrace.v1.Wording
+	(*RuleOwner)(nil),             // 7: hoptrace.v1.RuleOwner
+	(*CreateTraceRequest)(nil),    // 8: hoptrace.v1.CreateTraceRequest
+	(*CreateTraceResponse)(nil),   // 9: hoptrace.v1.CreateTraceResponse
+	(*GetTraceRequest)(nil),       // 10: hoptrace.v1.GetTraceRequest
+	(*GetTraceResponse)(nil),      // 11: hoptrace.v1.GetTraceResponse
+	(*ListTracesRequest)(nil),     // 12: hoptrace.v1.ListTracesRequest
+	(*ListTracesResponse)(nil),    // 13: hoptrace.v1.ListTracesResponse
+	(*WatchTraceRequest)(nil),     // 14: hoptrace.v1.WatchTraceRequest
+	(*WatchTraceResponse)(nil),    // 15: hoptrace.v1.WatchTraceResponse
+	(*CancelTraceRequest)(nil),    // 16: hoptrace.v1.CancelTraceRequest
+	(*CancelTraceResponse)(nil),   // 17: hoptrace.v1.CancelTraceResponse
+	(*ListIncidentsRequest)(nil),  // 18: hoptrace.v1.ListIncidentsRequest
+	(*ListIncidentsResponse)(nil), // 19: hoptrace.v1.ListIncidentsResponse
+	(*Incident)(nil),              // 20: hoptrace.v1.Incident
+	(*CommonCause)(nil),           // 21: hoptrace.v1.CommonCause
+	(*GetStatusRequest)(nil),      // 22: hoptrace.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 23: hoptrace.v1.GetStatusResponse
+	(*ArchiveStatus)(nil),         // 24: hoptrace.v1.ArchiveStatus
+	(*ArchiveNodeStatus)(nil),     // 25: hoptrace.v1.ArchiveNodeStatus
+	(*ControllerStatus)(nil),      // 26: hoptrace.v1.ControllerStatus
+	(*CollectorStatus)(nil),       // 27: hoptrace.v1.CollectorStatus
+	(*Flow)(nil),                  // 28: hoptrace.v1.Flow
+	(*durationpb.Duration)(nil),   // 29: google.protobuf.Duration
+	(*PacketFilter)(nil),          // 30: hoptrace.v1.PacketFilter
+	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
+	(*Verdict)(nil),               // 32: hoptrace.v1.Verdict
+	(*Evidence)(nil),              // 33: hoptrace.v1.Evidence
+	(*LateRecords)(nil),           // 34: hoptrace.v1.LateRecords
+	(*Uncertainty)(nil),           // 35: hoptrace.v1.Uncertainty
+	(Direction)(0),                // 36: hoptrace.v1.Direction
+	(Outcome)(0),                  // 37: hoptrace.v1.Outcome
+	(*Progress)(nil),              // 38: hoptrace.v1.Progress
+	(*UnreachableSwitch)(nil),     // 39: hoptrace.v1.UnreachableSwitch
+	(*LossSite)(nil),              // 40: hoptrace.v1.LossSite
 }
 var file_hoptrace_v1_api_proto_depIdxs = []int32{
-	27, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
-	28, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
-	28, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
+	28, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
+	29, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
+	29, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
 	0,  // 3: hoptrace.v1.TraceRequest.directions:type_name -> hoptrace.v1.Directions
-	29, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
+	30, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
 	4,  // 5: hoptrace.v1.Trace.request:type_name -> hoptrace.v1.TraceRequest
-	30, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
-	31, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
-	30, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
-	32, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
-	33, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
-	34, // 11: hoptrace.v1.Trace.notices:type_name -> hoptrace.v1.Uncertainty
-	6,  // 12: hoptrace.v1.Trace.rule_owners:type_name -> hoptrace.v1.RuleOwner
-	35, // 13: hoptrace.v1.RuleOwner.direction:type_name -> hoptrace.v1.Direction
-	4,  // 14: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
-	1,  // 15: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
-	5,  // 16: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	28, // 17: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
-	5,  // 18: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	36, // 19: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
-	30, // 20: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
-	30, // 21: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
-	30, // 22: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
-	5,  // 23: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
-	5,  // 24: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	37, // 25: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
-	5,  // 26: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	28, // 27: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
-	19, // 28: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
-	38, // 29: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	39, // 30: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
-	30, // 31: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
-	30, // 32: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
-	34, // 33: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
-	20, // 34: hoptrace.v1.Incident.common_cause:type_name -> hoptrace.v1.CommonCause
-	19, // 35: hoptrace.v1.Incident.members:type_name -> hoptrace.v1.Incident
-	38, // 36: hoptrace.v1.Incident.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	2,  // 37: hoptrace.v1.CommonCause.scope:type_name -> hoptrace.v1.CauseScope
-	3,  // 38: hoptrace.v1.CommonCause.symptom:type_name -> hoptrace.v1.CauseSymptom
-	25, // 39: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
-	26, // 40: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
-	23, // 41: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
-	38, // 42: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	28, // 43: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
-	28, // 44: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
-	24, // 45: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
-	7,  // 46: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
-	9,  // 47: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
-	11, // 48: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
-	13, // 49: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
-	15, // 50: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
-	17, // 51: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
-	21, // 52: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
-	8,  // 53: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
-	10, // 54: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
-	12, // 55: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
-	14, // 56: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
-	16, // 57: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
-	18, // 58: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
-	22, // 59: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
-	53, // [53:60] is the sub-list for method output_type
-	46, // [46:53] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	31, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
+	32, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
+	31, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
+	33, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
+	34, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
+	35, // 11: hoptrace.v1.Trace.notices:type_name -> hoptrace.v1.Uncertainty
+	7,  // 12: hoptrace.v1.Trace.rule_owners:type_name -> hoptrace.v1.RuleOwner
+	6,  // 13: hoptrace.v1.Trace.wording:type_name -> hoptrace.v1.Wording
+	36, // 14: hoptrace.v1.RuleOwner.direction:type_name -> hoptrace.v1.Direction
+	4,  // 15: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
+	1,  // 16: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
+	5,  // 17: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	29, // 18: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
+	5,  // 19: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	37, // 20: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
+	31, // 21: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
+	31, // 22: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
+	31, // 23: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
+	5,  // 24: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
+	5,  // 25: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	38, // 26: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
+	5,  // 27: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	29, // 28: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
+	20, // 29: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
+	39, // 30: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	40, // 31: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
+	31, // 32: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
+	31, // 33: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
+	35, // 34: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
+	21, // 35: hoptrace.v1.Incident.common_cause:type_name -> hoptrace.v1.CommonCause
+	20, // 36: hoptrace.v1.Incident.members:type_name -> hoptrace.v1.Incident
+	39, // 37: hoptrace.v1.Incident.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	2,  // 38: hoptrace.v1.CommonCause.scope:type_name -> hoptrace.v1.CauseScope
+	3,  // 39: hoptrace.v1.CommonCause.symptom:type_name -> hoptrace.v1.CauseSymptom
+	26, // 40: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
+	27, // 41: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
+	24, // 42: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
+	39, // 43: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	29, // 44: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
+	29, // 45: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
+	25, // 46: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
+	8,  // 47: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
+	10, // 48: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
+	12, // 49: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
+	14, // 50: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
+	16, // 51: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
+	18, // 52: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
+	22, // 53: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
+	9,  // 54: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
+	11, // 55: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
+	13, // 56: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
+	15, // 57: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
+	17, // 58: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
+	19, // 59: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
+	23, // 60: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
+	54, // [54:61] is the sub-list for method output_type
+	47, // [47:54] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_api_proto_init() }
@@ -2581,14 +2680,14 @@ func file_hoptrace_v1_api_proto_init() {
 	file_hoptrace_v1_evidence_proto_init()
 	file_hoptrace_v1_record_proto_init()
 	file_hoptrace_v1_verdict_proto_init()
-	file_hoptrace_v1_api_proto_msgTypes[20].OneofWrappers = []any{}
+	file_hoptrace_v1_api_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_api_proto_rawDesc), len(file_hoptrace_v1_api_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -38,8 +38,10 @@ type ArchivedTrace struct {
 	// from the later of their submit time and verdict time.
 	RetentionStart *int64       `protobuf:"varint,7,opt,name=retention_start,json=retentionStart,proto3,oneof" json:"retention_start,omitempty"`
 	RuleOwners     []*RuleOwner `protobuf:"bytes,8,rep,name=rule_owners,json=ruleOwners,proto3" json:"rule_owners,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A Wording, or empty.
+	Wording       []byte `protobuf:"bytes,145,opt,name=wording,proto3" json:"wording,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchivedTrace) Reset() {
@@ -124,6 +126,13 @@ func (x *ArchivedTrace) GetRetentionStart() int64 {
 func (x *ArchivedTrace) GetRuleOwners() []*RuleOwner {
 	if x != nil {
 		return x.RuleOwners
+	}
+	return nil
+}
+
+func (x *ArchivedTrace) GetWording() []byte {
+	if x != nil {
+		return x.Wording
 	}
 	return nil
 }
@@ -1227,7 +1236,7 @@ var File_hoptrace_v1_archive_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x19hoptrace/v1/archive.proto\x12\vhoptrace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15hoptrace/v1/api.proto\x1a\x19hoptrace/v1/verdict.proto\"\xd6\x02\n" +
+	"\x19hoptrace/v1/archive.proto\x12\vhoptrace.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15hoptrace/v1/api.proto\x1a\x19hoptrace/v1/verdict.proto\"\xf1\x02\n" +
 	"\rArchivedTrace\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\fR\x05trace\x12=\n" +
@@ -1238,7 +1247,8 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"is_damaged\x18\x06 \x01(\bR\tisDamaged\x12,\n" +
 	"\x0fretention_start\x18\a \x01(\x03H\x00R\x0eretentionStart\x88\x01\x01\x127\n" +
 	"\vrule_owners\x18\b \x03(\v2\x16.hoptrace.v1.RuleOwnerR\n" +
-	"ruleOwnersB\x12\n" +
+	"ruleOwners\x12\x19\n" +
+	"\awording\x18\x91\x01 \x01(\fR\awordingB\x12\n" +
 	"\x10_retention_start\"\x81\x01\n" +
 	"\x10ArchivedEvidence\x12\x1f\n" +
 	"\bevidence\x18\x01 \x01(\fH\x00R\bevidence\x88\x01\x01\x12 \n" +

@@ -349,8 +349,10 @@ type StoredVerdict struct {
 	EvidenceHash      []byte       `protobuf:"bytes,4,opt,name=evidence_hash,json=evidenceHash,proto3" json:"evidence_hash,omitempty"`
 	EvidencePartBytes uint64       `protobuf:"varint,5,opt,name=evidence_part_bytes,json=evidencePartBytes,proto3" json:"evidence_part_bytes,omitempty"`
 	RuleOwners        []*RuleOwner `protobuf:"bytes,6,rep,name=rule_owners,json=ruleOwners,proto3" json:"rule_owners,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A Zstandard frame of a Wording, or empty.
+	Wording       []byte `protobuf:"bytes,145,opt,name=wording,proto3" json:"wording,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredVerdict) Reset() {
@@ -421,6 +423,13 @@ func (x *StoredVerdict) GetEvidencePartBytes() uint64 {
 func (x *StoredVerdict) GetRuleOwners() []*RuleOwner {
 	if x != nil {
 		return x.RuleOwners
+	}
+	return nil
+}
+
+func (x *StoredVerdict) GetWording() []byte {
+	if x != nil {
+		return x.Wording
 	}
 	return nil
 }
@@ -1630,7 +1639,7 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12*\n" +
 	"\x11late_record_count\x18\x04 \x01(\rR\x0flateRecordCount\x12)\n" +
 	"\x10attachment_count\x18\x05 \x01(\rR\x0fattachmentCount\x12\x1c\n" +
-	"\tsubmitter\x18\x06 \x01(\tR\tsubmitter\"\x92\x02\n" +
+	"\tsubmitter\x18\x06 \x01(\tR\tsubmitter\"\xad\x02\n" +
 	"\rStoredVerdict\x12=\n" +
 	"\fverdict_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vverdictTime\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\fR\averdict\x12\x1a\n" +
@@ -1638,7 +1647,8 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\revidence_hash\x18\x04 \x01(\fR\fevidenceHash\x12.\n" +
 	"\x13evidence_part_bytes\x18\x05 \x01(\x04R\x11evidencePartBytes\x127\n" +
 	"\vrule_owners\x18\x06 \x03(\v2\x16.hoptrace.v1.RuleOwnerR\n" +
-	"ruleOwners\"P\n" +
+	"ruleOwners\x12\x19\n" +
+	"\awording\x18\x91\x01 \x01(\fR\awording\"P\n" +
 	"\x11StoredLateRecords\x12;\n" +
 	"\flate_records\x18\x01 \x03(\v2\x18.hoptrace.v1.LateRecordsR\vlateRecords\"E\n" +
 	"\vStoredBatch\x126\n" +

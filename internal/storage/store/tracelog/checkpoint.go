@@ -155,6 +155,7 @@ func compressValue(value Value) string {
 		return string(layout.CompressRawFrame(value.Value))
 	case prefix == layout.VerdictPrefix && layout.DecodeMessage(value.Value, &stored) == nil:
 		stored.Verdict, stored.Evidence = layout.CompressRawFrame(stored.GetVerdict()), layout.CompressRawFrame(stored.GetEvidence())
+		stored.Wording = layout.CompressRawFrame(stored.GetWording())
 		return layout.EncodeMessage(&stored)
 	}
 	return string(value.Value)
