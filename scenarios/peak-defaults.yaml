@@ -77,3 +77,10 @@ flows:
         faults:
           - {kind: silent_drop, hop: random, probability: 0.2}
           - {kind: link_drop, hop: random, probability: 0.25}
+
+targets:
+  - {key: conclusive_share, min: 0.999}
+  - {key: wait_p99_s, max: 18}
+  - {key: groups.denied.wait_p50_s, max: 3}
+  - {key: groups.link-loss.wait_p50_s, max: 10}
+  - {key: groups.hop-loss.wait_p50_s, max: 9}

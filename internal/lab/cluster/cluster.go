@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,11 +68,11 @@ func load(directory string, layout *Layout) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	token, err := os.ReadFile(filepath.Join(directory, tokenFile))
+	token, err := readToken(directory, tokenFile)
 	if err != nil {
 		return nil, err
 	}
-	loaded := &Cluster{Layout: layout, Authority: authority, Token: strings.TrimSpace(string(token)), directory: directory}
+	loaded := &Cluster{Layout: layout, Authority: authority, Token: token, directory: directory}
 	for _, address := range layout.Nodes {
 		loaded.Nodes = append(loaded.Nodes, &Node{NodeAddress: address})
 	}
@@ -91,7 +90,7 @@ func Start(config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(writeCredentials(config.Directory, layout), os.Mkdir(filepath.Join(config.Directory, LogDirectory), 0o700)); err != nil {
+	if err := errors.Join(writeCredentials(config.Directory, layout, config.Scenario.Clients.Callers), os.Mkdir(filepath.Join(config.Directory, LogDirectory), 0o700)); err != nil {
 		return nil, errors.Join(err, reservation.Close())
 	}
 	started, err := load(config.Directory, layout)

@@ -241,7 +241,7 @@ func TestPreparedMachinesShareNoPort(t *testing.T) {
 		Controllers: []string{"127.0.0.2"}, Collectors: []string{"127.0.0.2", "127.0.0.3"}, Switches: []string{"127.0.0.3"}, FirstPort: 16000,
 		ExcludedPorts: []uint16{16003, 16050},
 	}
-	if _, err := Prepare(t.Context(), directory, machines, &scenario.Cluster{ControllerCount: 3, CollectorCount: 2}, 2); err != nil {
+	if _, err := Prepare(t.Context(), directory, machines, &scenario.Scenario{Cluster: scenario.Cluster{ControllerCount: 3, CollectorCount: 2}}, 2); err != nil {
 		t.Fatal(err)
 	}
 	attached, err := Attach(directory)
@@ -269,5 +269,23 @@ func TestPreparedMachinesShareNoPort(t *testing.T) {
 	}
 	if _, err := attached.Layout.AssignSwitchAddresses(400); err == nil {
 		t.Error("400 switches fit between the ports 16000 and 16383, expected an error")
+	}
+}
+
+func TestPowerLossSuspendsTheProcessAndThenReplacesIt(t *testing.T) {
+	node, waitForReport := startChild(t)
+	original := node.getProcess()
+	end := applyFault(t, node, scenario.Fault{Kind: scenario.PowerLoss})
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", original.command.Process.Pid))
+	if err != nil || !strings.Contains(string(status), "T (stopped)") {
+		t.Fatalf("the process has the status %q and the error %v, expected it to be stopped with its sockets open", status, err)
+	}
+	if err := os.Truncate(node.logPath, 0); err != nil {
+		t.Fatal(err)
+	}
+	end()
+	waitForReport("a process writes again", func(report childReport) bool { return report.isWritten })
+	if original.isRunning() {
+		t.Error("the process survived the power loss")
 	}
 }

@@ -144,7 +144,7 @@ func (c *Cluster) ApplyFault(fault *scenario.Fault, nodes []*Node, snapshotID st
 	}
 	end = func() error {
 		removeCuts()
-		err := changeAll(func(node *Node) error { return node.update(func() { node.countFaultLocked(fault, -1) }) })
+		err := changeAll(func(node *Node) error { return node.endFault(fault) })
 		if err == nil && fault.Kind == scenario.EmptyDisk && len(nodes) == len(c.listNodes(Controller)) {
 			return c.initialize(context.Background())
 		}
@@ -175,6 +175,18 @@ func (n *Node) beginFault(fault *scenario.Fault, snapshotID string) error {
 	}
 }
 
+// endFault reverses beginFault. A node without power is a stopped process, which unlike a killed one resets no
+// connection. It is killed only now, and never runs again.
+func (n *Node) endFault(fault *scenario.Fault) error {
+	if fault.Kind != scenario.PowerLoss {
+		return n.update(func() { n.countFaultLocked(fault, -1) })
+	}
+	return errors.Join(n.update(func() { n.stopCount++ }), n.update(func() {
+		n.stopCount--
+		n.countFaultLocked(fault, -1)
+	}))
+}
+
 // countFaultLocked records the start of fault if sign is 1, and its end if sign is -1.
 func (n *Node) countFaultLocked(fault *scenario.Fault, sign int) {
 	if fault.Kind == scenario.AddCollector {
@@ -188,7 +200,7 @@ func (n *Node) countFaultLocked(fault *scenario.Fault, sign int) {
 	switch fault.Kind {
 	case scenario.Kill, scenario.KillProcess, scenario.Restart, scenario.RemoveCollector, scenario.EmptyDisk, scenario.OldDisk:
 		n.stopCount += sign
-	case scenario.Pause, scenario.PauseProcess:
+	case scenario.Pause, scenario.PauseProcess, scenario.PowerLoss:
 		n.pauseCount += sign
 	case scenario.FullDisk:
 		n.fullDiskCount += sign

@@ -18,6 +18,7 @@ const (
 	dataDirectory        = "data"
 	tokenHashFile        = "token-hashes"
 	tokenFile            = "token"
+	callerTokenPrefix    = "caller-token-"
 	layoutFile           = "layout.json"
 )
 
@@ -27,8 +28,8 @@ const LogDirectory = "logs"
 // ProductCommand is the hidden subcommand of the lab's binary that is the hoptrace command line.
 const ProductCommand = "hoptrace"
 
-// writeCredentials writes the authority, the nodes' certificates and an administrator's token to directory.
-func writeCredentials(directory string, layout *Layout) error {
+// writeCredentials writes the authority, the nodes' certificates and the tokens of an administrator and of callers to directory.
+func writeCredentials(directory string, layout *Layout, callers []scenario.Caller) error {
 	authority, err := pki.NewAuthority(0)
 	if err != nil {
 		return err
@@ -52,11 +53,34 @@ func writeCredentials(directory string, layout *Layout) error {
 			return err
 		}
 	}
-	token, err := auth.CreateToken(filepath.Join(directory, tokenHashFile), auth.Identity{Name: "lab", Role: auth.RoleAdmin})
+	for _, caller := range callers {
+		class, err := auth.ParseClass(caller.Class)
+		if err != nil {
+			return err
+		}
+		if err := writeToken(directory, callerTokenPrefix+caller.Name, auth.Identity{Name: caller.Name, Role: auth.RoleTracer, Class: class}); err != nil {
+			return err
+		}
+	}
+	return writeToken(directory, tokenFile, auth.Identity{Name: "lab", Role: auth.RoleAdmin})
+}
+
+func writeToken(directory, fileName string, identity auth.Identity) error {
+	token, err := auth.CreateToken(filepath.Join(directory, tokenHashFile), identity)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(directory, tokenFile), []byte(token+"\n"), 0o600)
+	return os.WriteFile(filepath.Join(directory, fileName), []byte(token+"\n"), 0o600)
+}
+
+func readToken(directory, fileName string) (string, error) {
+	token, err := os.ReadFile(filepath.Join(directory, fileName))
+	return strings.TrimSpace(string(token)), err
+}
+
+// ReadCallerToken returns the token of the scenario's caller with name.
+func (c *Cluster) ReadCallerToken(name string) (string, error) {
+	return readToken(c.directory, callerTokenPrefix+name)
 }
 
 // commandLines builds the arguments of the nodes, without the program.

@@ -16,7 +16,8 @@ import (
 
 // Prepare writes to directory what the machines need to run a cluster: credentials, the layout, and a script for
 // each machine that starts its nodes. It returns the names of the scripts.
-func Prepare(ctx context.Context, directory string, machines *scenario.Machines, settings *scenario.Cluster, switchProcessCount int) ([]string, error) {
+func Prepare(ctx context.Context, directory string, machines *scenario.Machines, source *scenario.Scenario, switchProcessCount int) ([]string, error) {
+	settings := &source.Cluster
 	if settings.UsesBucket {
 		return nil, errors.New("cluster.uses_bucket is set, but the lab starts no server on another machine; put --archive-url in controller_arguments")
 	}
@@ -49,7 +50,7 @@ func Prepare(ctx context.Context, directory string, machines *scenario.Machines,
 	if err != nil {
 		return nil, err
 	}
-	if err := writeCredentials(directory, layout); err != nil {
+	if err := writeCredentials(directory, layout, source.Clients.Callers); err != nil {
 		return nil, err
 	}
 	var scriptNames []string

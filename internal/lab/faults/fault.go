@@ -122,6 +122,8 @@ type Fault struct {
 	SampleRulesOnly bool `json:"sample_rules_only,omitzero"`
 	// KeepsRecords preserves the agent's record memory in a restart or a stop, as the end of a process does.
 	KeepsRecords bool `json:"keeps_records,omitzero"`
+	// IsPowerLoss makes a StopSwitch silent: the switch resets no connection and refuses none.
+	IsPowerLoss bool `json:"is_power_loss,omitzero"`
 
 	// A limit of 0 keeps the agent's default.
 	MaxBufferBytes      int `json:"max_buffer_bytes,omitzero"`

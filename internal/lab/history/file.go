@@ -20,20 +20,21 @@ const FormatVersion = 2
 
 // line is one line of the file. The first has FormatVersion and Run, and each later one has one other field.
 type line struct {
-	FormatVersion int                `json:"format_version,omitempty"`
-	Run           *Run               `json:"run,omitempty"`
-	NetworkFault  *NetworkFault      `json:"network_fault,omitempty"`
-	TracerFault   *faults.Fault      `json:"tracer_fault,omitempty"`
-	NodeFault     *NodeFault         `json:"node_fault,omitempty"`
-	Trace         *encodedTrace      `json:"trace,omitempty"`
-	Listed        *ListedTrace       `json:"listed,omitempty"`
-	Usage         *Usage             `json:"usage,omitempty"`
-	Switch        *ledger.Switch     `json:"switch,omitempty"`
-	Hop           *ledger.Hop        `json:"hop,omitempty"`
-	FlowCounts    *ledger.FlowCounts `json:"flow_counts,omitempty"`
-	Notice        *Notice            `json:"notice,omitempty"`
-	Unjudged      *UnjudgedTrace     `json:"unjudged,omitempty"`
-	StoreSize     *StoreSize         `json:"store_size,omitempty"`
+	FormatVersion   int                `json:"format_version,omitempty"`
+	Run             *Run               `json:"run,omitempty"`
+	NetworkFault    *NetworkFault      `json:"network_fault,omitempty"`
+	TracerFault     *faults.Fault      `json:"tracer_fault,omitempty"`
+	NodeFault       *NodeFault         `json:"node_fault,omitempty"`
+	Trace           *encodedTrace      `json:"trace,omitempty"`
+	Listed          *ListedTrace       `json:"listed,omitempty"`
+	Usage           *Usage             `json:"usage,omitempty"`
+	Switch          *ledger.Switch     `json:"switch,omitempty"`
+	Hop             *ledger.Hop        `json:"hop,omitempty"`
+	FlowCounts      *ledger.FlowCounts `json:"flow_counts,omitempty"`
+	Notice          *Notice            `json:"notice,omitempty"`
+	IncidentReading *IncidentReading   `json:"incident_reading,omitempty"`
+	Unjudged        *UnjudgedTrace     `json:"unjudged,omitempty"`
+	StoreSize       *StoreSize         `json:"store_size,omitempty"`
 	// End is set on the last line, so that a truncated file is detected.
 	End bool `json:"end,omitempty"`
 }
@@ -89,6 +90,9 @@ func (h *History) Write(writer io.Writer) error {
 	}
 	for index := range h.Notices {
 		writeLine(line{Notice: &h.Notices[index]})
+	}
+	for index := range h.IncidentReadings {
+		writeLine(line{IncidentReading: &h.IncidentReadings[index]})
 	}
 	for index := range h.Unjudged {
 		writeLine(line{Unjudged: &h.Unjudged[index]})
@@ -191,12 +195,14 @@ func (h *History) addLine(entry *line) error {
 		h.Ledger.Flows = append(h.Ledger.Flows, entry.FlowCounts)
 	case entry.Notice != nil:
 		h.Notices = append(h.Notices, *entry.Notice)
+	case entry.IncidentReading != nil:
+		h.IncidentReadings = append(h.IncidentReadings, *entry.IncidentReading)
 	case entry.Unjudged != nil:
 		h.Unjudged = append(h.Unjudged, *entry.Unjudged)
 	case entry.StoreSize != nil:
 		h.StoreSizes = append(h.StoreSizes, *entry.StoreSize)
 	default:
-		return errors.New("no entry, expected network_fault, tracer_fault, node_fault, trace, listed, usage, switch, hop, flow_counts, notice, unjudged, store_size or end")
+		return errors.New("no entry, expected network_fault, tracer_fault, node_fault, trace, listed, usage, switch, hop, flow_counts, notice, incident_reading, unjudged, store_size or end")
 	}
 	return nil
 }

@@ -30,6 +30,8 @@ type History struct {
 	Listed  []ListedTrace
 	Usage   []Usage
 	Notices []Notice
+	// IncidentReadings are taken only in a run with a zone loss.
+	IncidentReadings []IncidentReading
 	// Unjudged are the traces that a run with too many to judge left out of Traces.
 	Unjudged   []UnjudgedTrace
 	StoreSizes []StoreSize
@@ -55,6 +57,22 @@ type Notice struct {
 	SwitchID string      `json:"switch_id"`
 }
 
+// IncidentReading is one reply of ListIncidents with its rows grouped by cause.
+type IncidentReading struct {
+	Time ledger.Time `json:"time"`
+	// Zones are those that a row names as the cause of an outage.
+	Zones []string `json:"zones,omitempty"`
+	// OutageTraceCounts has the traces, running or not, of each row about switches that do not answer.
+	OutageTraceCounts []int `json:"outage_trace_counts,omitempty"`
+}
+
+// ZoneLoss is a time in which the switches of Zone, those of the tracer fault FaultID, have no power.
+type ZoneLoss struct {
+	Span
+	Zone    string `json:"zone"`
+	FaultID string `json:"fault_id"`
+}
+
 // Run describes the run as a whole.
 type Run struct {
 	Scenario string `json:"scenario"`
@@ -78,8 +96,10 @@ type Run struct {
 	ProcessCount int         `json:"process_count"`
 	MachineCount int         `json:"machine_count"`
 	// These include the nodes that faults add. They are 0 in a file of version 1.
-	ControllerCount int `json:"controller_count,omitempty"`
-	CollectorCount  int `json:"collector_count,omitempty"`
+	ControllerCount int        `json:"controller_count,omitempty"`
+	CollectorCount  int        `json:"collector_count,omitempty"`
+	ZoneLosses      []ZoneLoss `json:"zone_losses,omitempty"`
+	Targets         []Target   `json:"targets,omitempty"`
 }
 
 // Trace is one idempotency key: what was asked, what the flow does, and what clients saw.
@@ -90,6 +110,7 @@ type Trace struct {
 	Request        *pb.TraceRequest `json:"-"`
 	// Groups names the subsets of the traces in whose figures the report counts this one.
 	Groups []string `json:"groups,omitempty"`
+	Tenant string   `json:"tenant,omitempty"`
 	// Flows match the request. Their ends are those planned, not the times at which the lab stopped them.
 	Flows []traffic.Flow `json:"flows"`
 	// Paths are the routes that the switches' tables give the flow, without injected drops.

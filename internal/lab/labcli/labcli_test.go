@@ -175,6 +175,30 @@ faults:
 	}
 }
 
+func TestCallersSubmitWithTheirOwnTokensAndTargetsAreReported(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	path := writeTestFile(t, directory, "callers.yaml", `
+cluster: {controller_count: 1, attachment_period: 1s}
+clients: {callers: [{name: robot, class: batch}]}
+flows:
+  - {name: automation, caller: robot, path: [host-1, host-2], trace: {packet_cap: 10}}
+  - {name: engineer, path: [host-1, host-2], trace: {packet_cap: 10}}
+targets: [{key: groups.automation.trace_count, min: 2}]
+`)
+	historyPath := filepath.Join(directory, "history.jsonl")
+	runCommand(t, newLabCommand(directory, "run", path, "--seed", scenarioSeed, "--history", historyPath), exitSuccess, "at least 2  1      missed")
+	recorded, err := loadHistory(historyPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, trace := range recorded.Traces {
+		if isBatch := trace.Final.GetRequest().GetIsBatch(); isBatch != (trace.Name == "automation") {
+			t.Errorf("%s has is_batch %t, expected it only for the trace of the batch token", trace.Name, isBatch)
+		}
+	}
+}
+
 func TestBadInputIsRefusedBeforeAnythingStarts(t *testing.T) {
 	t.Parallel()
 	directory, inputDirectory := t.TempDir(), t.TempDir()

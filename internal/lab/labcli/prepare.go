@@ -74,7 +74,7 @@ func newPrepareCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			scriptNames, err := cluster.Prepare(command.Context(), directory, machines, &plan.Scenario.Cluster, runner.CountSwitchProcesses(plan))
+			scriptNames, err := cluster.Prepare(command.Context(), directory, machines, plan.Scenario, runner.CountSwitchProcesses(plan))
 			if err != nil {
 				return err
 			}

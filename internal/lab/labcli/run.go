@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curiocloud/hoptrace/internal/lab/cluster"
+	"github.com/curiocloud/hoptrace/internal/lab/report"
 	"github.com/curiocloud/hoptrace/internal/lab/runner"
 )
 
@@ -20,6 +21,7 @@ const maxSavedTraceCount = 1500
 type runFlags struct {
 	labFlags
 	reportPath, historyPath, attachDirectory string
+	omittedGroup, baselinePath               string
 	operatorFaults                           bool
 }
 
@@ -39,6 +41,8 @@ func newRunCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.historyPath, "history", "", "write every call, every fault and the ledger to this file as JSON Lines")
 	command.Flags().StringVar(&flags.attachDirectory, "attach", "", "use the running nodes of this directory, which prepare wrote, instead of starting any")
 	command.Flags().BoolVar(&flags.operatorFaults, "operator-faults", false, "with --attach, print the faults of controllers and collectors for the operator to apply")
+	command.Flags().StringVar(&flags.omittedGroup, "omit-group", "", "leave out the flows of this report group, and keep all else as the seed draws it")
+	command.Flags().StringVar(&flags.baselinePath, "baseline", "", "compare the scenario's relative targets with this report of an earlier run")
 	command.MarkFlagsMutuallyExclusive("attach", "hoptrace-binary")
 	return command
 }
@@ -50,10 +54,15 @@ func (f *runFlags) run(command *cobra.Command, path string) error {
 			return fmt.Errorf("output path is %s, expected a file in an existing directory", outputPath)
 		}
 	}
+	baseline, err := f.loadBaseline()
+	if err != nil {
+		return err
+	}
 	options, err := f.buildOptions(command, path)
 	if err != nil {
 		return err
 	}
+	options.OmittedGroup, options.Baseline = f.omittedGroup, baseline
 	options.AttachDirectory, options.OperatorFaults = f.attachDirectory, f.operatorFaults
 	options.KeepsLedger = f.historyPath != ""
 	result, err := runner.Run(command.Context(), options, nil)
@@ -63,6 +72,22 @@ func (f *runFlags) run(command *cobra.Command, path string) error {
 			writeFile(f.reportPath, result.Report.WriteJSON), writeFile(f.historyPath, result.History.Write))
 	}
 	return f.finishRun(command, options.Directory, result, err)
+}
+
+// loadBaseline returns nil without --baseline.
+func (f *runFlags) loadBaseline() (report.Values, error) {
+	if f.baselinePath == "" {
+		return nil, nil
+	}
+	encoded, err := os.ReadFile(f.baselinePath)
+	if err != nil {
+		return nil, fmt.Errorf("--baseline: %w", err)
+	}
+	values, err := report.ParseValues(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("--baseline is %s, expected a file that --report wrote: %w", f.baselinePath, err)
+	}
+	return values, nil
 }
 
 // finishRun returns the error of a run. It removes a temporary directory, except for the logs of a run that failed.

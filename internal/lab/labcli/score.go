@@ -26,6 +26,9 @@ func newScoreCommand() *cobra.Command {
 				return err
 			}
 			score := report.Build(recorded, checker.Check(recorded))
+			if err := score.CheckTargets(recorded.Run.Targets, nil); err != nil {
+				return err
+			}
 			if err := errors.Join(score.WriteText(command.OutOrStdout()), writeFile(reportPath, score.WriteJSON)); err != nil || score.Passed() {
 				return err
 			}

@@ -29,7 +29,7 @@ func TestGroupsCountLiveTracesThatTheReferenceCannotAnswer(t *testing.T) {
 	r := Build(h, result)
 	expected := Group{
 		TraceCount: 7, RefusedCount: 2, LiveCount: 4, ConclusiveShareOfLive: 0.5, WaitP50: Seconds(2 * time.Second), WaitP99: Seconds(checker.Infinite),
-		AllWaitP99: Seconds(4 * time.Second), AcknowledgementP99: Seconds(time.Second),
+		FloodVerdictsPerSecond: 0.1, AllWaitP99: Seconds(4 * time.Second), AcknowledgementP99: Seconds(time.Second),
 	}
 	if r.Groups["engineer"] != expected {
 		t.Errorf("groups.engineer = %+v, expected %+v", r.Groups["engineer"], expected)

@@ -16,6 +16,8 @@ const (
 	fullLoadShare = 0.9
 	// maxSampleAge is how long a sample of a process's memory counts toward the sum over its role.
 	maxSampleAge = 3 * time.Second
+	// peakCPUWindow is the time over which the peak of the cores is averaged.
+	peakCPUWindow = 5 * time.Second
 )
 
 // Cost is the resource use of the product.
@@ -23,6 +25,8 @@ type Cost struct {
 	CollectorCPUCores           float64 `json:"collector_cpu_cores"`
 	ControllerCPUCores          float64 `json:"controller_cpu_cores"`
 	CPUSecondsPerTrace          float64 `json:"cpu_seconds_per_trace"`
+	PeakCPUCores                float64 `json:"peak_cpu_cores"`
+	PeakRSSBytes                uint64  `json:"peak_rss_bytes"`
 	CollectorPeakRSSBytes       uint64  `json:"collector_peak_rss_bytes"`
 	ControllerPeakRSSBytes      uint64  `json:"controller_peak_rss_bytes"`
 	AgentPeakBufferBytes        uint64  `json:"agent_peak_buffer_bytes"`
@@ -102,8 +106,9 @@ func findPeak(changes map[ledger.Time]int) int {
 
 func measureCost(h *history.History, samples []history.Usage, fullLoad history.Span) Cost {
 	var cost Cost
-	cost.CollectorCPUCores, cost.CollectorPeakRSSBytes = measureRole(samples, history.Collector, fullLoad)
-	cost.ControllerCPUCores, cost.ControllerPeakRSSBytes = measureRole(samples, history.Controller, fullLoad)
+	cost.CollectorCPUCores, cost.CollectorPeakRSSBytes = measureRoles(samples, fullLoad, history.Collector)
+	cost.ControllerCPUCores, cost.ControllerPeakRSSBytes = measureRoles(samples, fullLoad, history.Controller)
+	cost.PeakCPUCores, cost.PeakRSSBytes = measurePeaks(samples)
 	for _, switchLedger := range h.Ledger.Switches {
 		cost.AgentPeakBufferBytes += switchLedger.PeakBufferBytes
 		cost.BusiestAgentPeakBufferBytes = max(cost.BusiestAgentPeakBufferBytes, switchLedger.PeakBufferBytes)
@@ -111,11 +116,26 @@ func measureCost(h *history.History, samples []history.Usage, fullLoad history.S
 	return cost
 }
 
-// measureRole returns the mean cores of all processes of role during fullLoad, and the peak of their summed memory.
-func measureRole(samples []history.Usage, role history.Role, fullLoad history.Span) (coreCount float64, peakRSSBytes uint64) {
+// measurePeaks returns the peak cores and memory of collectors and controllers together. samples is sorted by time.
+func measurePeaks(samples []history.Usage) (coreCount float64, rssBytes uint64) {
+	findSample := func(instant ledger.Time) int {
+		index, _ := slices.BinarySearchFunc(samples, instant, func(sample history.Usage, target ledger.Time) int { return cmp.Compare(sample.Time, target) })
+		return index
+	}
+	for index := 0; index < len(samples); index = findSample(samples[index].Time.Add(time.Second)) {
+		window := history.Span{Start: samples[index].Time, End: samples[index].Time.Add(peakCPUWindow)}
+		nearbySamples := samples[findSample(window.Start.Add(-maxSampleAge)):findSample(window.End.Add(maxSampleAge))]
+		windowCoreCount, windowRSSBytes := measureRoles(nearbySamples, window, history.Collector, history.Controller)
+		coreCount, rssBytes = max(coreCount, windowCoreCount), max(rssBytes, windowRSSBytes)
+	}
+	return coreCount, rssBytes
+}
+
+// measureRoles returns the mean cores of all processes of roles during fullLoad, and the peak of their summed memory.
+func measureRoles(samples []history.Usage, fullLoad history.Span, roles ...history.Role) (coreCount float64, peakRSSBytes uint64) {
 	latestSamples := map[string]history.Usage{}
 	for _, sample := range samples {
-		if sample.Role != role {
+		if !slices.Contains(roles, sample.Role) {
 			continue
 		}
 		if previous, found := latestSamples[sample.Node]; found {

@@ -28,10 +28,13 @@ type Report struct {
 	Seed          uint64 `json:"seed"`
 	Arming        string `json:"arming"`
 	Gates
+	// FailedGateCount is the number of Gates that are not zero.
+	FailedGateCount int `json:"failed_gate_count"`
 	Work
 	Results
 	Cost
-	Groups map[string]Group `json:"groups"`
+	Groups  map[string]Group `json:"groups"`
+	Targets []TargetResult   `json:"targets,omitempty"`
 	// Findings and Misses are the first few, each as the trace's name and the cause.
 	Findings []string `json:"findings"`
 	Misses   []string `json:"misses"`
@@ -86,6 +89,8 @@ type Results struct {
 	DeadSwitchTraceCount                  int     `json:"dead_switch_trace_count"`
 	DeadSwitchNotice                      Seconds `json:"dead_switch_notice_s"`
 	DeadSwitchWaitP99                     Seconds `json:"dead_switch_wait_p99_s"`
+	ZoneNotice                            Seconds `json:"zone_notice_s"`
+	IncidentRowCount                      int     `json:"incident_row_count"`
 	SustainedTracesPerSecond              float64 `json:"sustained_traces_per_second"`
 	ReferenceWaitP50                      Seconds `json:"reference_wait_p50_s"`
 	ReferenceWaitP99                      Seconds `json:"reference_wait_p99_s"`
@@ -139,6 +144,9 @@ func Build(h *history.History, result *checker.Result) *Report {
 	r.addFindings("run", result.Findings)
 	for index := range result.Traces {
 		r.addTrace(describeTrace(h.Traces[index]), &result.Traces[index])
+	}
+	for _, counter := range r.listCounters() {
+		r.FailedGateCount += min(1, *counter.count)
 	}
 	r.computeResults(result.Traces)
 	r.addUnjudged(h.Unjudged, result.Traces)

@@ -40,6 +40,9 @@ func (r *Report) WriteText(writer io.Writer) error {
 	if r.DeadSwitchTraceCount > 0 {
 		fmt.Fprintf(table, "dead switches\t%d traces, wait p99 %s; shown in incidents after %s\n", r.DeadSwitchTraceCount, r.DeadSwitchWaitP99, r.DeadSwitchNotice)
 	}
+	if r.ZoneNotice != 0 {
+		fmt.Fprintf(table, "zone loss\tshown in incidents after %s, in at most %d rows\n", r.ZoneNotice, r.IncidentRowCount)
+	}
 	if r.AffectedCount > 0 {
 		fmt.Fprintf(table, "affected\t%d traces, excess p99 %s, maximum %s; the others p99 %s\n",
 			r.AffectedCount, r.AffectedExcessP99, r.AffectedExcessMax, r.UnaffectedExcessP99)
@@ -54,6 +57,7 @@ func (r *Report) WriteText(writer io.Writer) error {
 	}
 	fmt.Fprintf(table, "collectors\t%.2f cores, %d MiB\n", r.CollectorCPUCores, r.CollectorPeakRSSBytes/mebibyte)
 	fmt.Fprintf(table, "controllers\t%.2f cores, %d MiB\n", r.ControllerCPUCores, r.ControllerPeakRSSBytes/mebibyte)
+	fmt.Fprintf(table, "both at peak\t%.2f cores, %d MiB\n", r.PeakCPUCores, r.PeakRSSBytes/mebibyte)
 	fmt.Fprintf(table, "agent buffers\t%.1f MiB in all, %.1f MiB at the busiest\n",
 		float64(r.AgentPeakBufferBytes)/mebibyte, float64(r.BusiestAgentPeakBufferBytes)/mebibyte)
 	for _, miss := range r.Misses {

@@ -57,11 +57,11 @@ func buildTimeline(traces []checker.TraceResult, samples []history.Usage, storeS
 				interval.MarkingTraceCount++
 			}
 		}
-		interval.CollectorCPUCores, _ = measureRole(samples, history.Collector, span)
-		interval.ControllerCPUCores, _ = measureRole(samples, history.Controller, span)
+		interval.CollectorCPUCores, _ = measureRoles(samples, span, history.Collector)
+		interval.ControllerCPUCores, _ = measureRoles(samples, span, history.Controller)
 		intervalSamples := slices.DeleteFunc(slices.Clone(samples), func(sample history.Usage) bool { return !span.Contains(sample.Time) })
 		for _, role := range []history.Role{history.Collector, history.Controller} {
-			_, rssBytes := measureRole(intervalSamples, role, span)
+			_, rssBytes := measureRoles(intervalSamples, span, role)
 			interval.RSSBytes += rssBytes
 		}
 		for _, size := range storeSizes {

@@ -2,7 +2,6 @@ package report
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/lab/checker"
@@ -44,10 +43,14 @@ func (r *Report) measureAllWaits(traces []checker.TraceResult, h *history.Histor
 	}
 	r.AllWaitP99, r.DeadSwitchTraceCount, r.DeadSwitchWaitP99 = computePercentile(allWaits, 99), len(deadSwitchWaits), computePercentile(deadSwitchWaits, 99)
 	r.LossCount, r.LossWaitP50, r.LossWaitP99 = len(lossWaits), computePercentile(lossWaits, 50), computePercentile(lossWaits, 99)
+	noticeTimes := r.measureZoneLosses(h)
+	for _, notice := range h.Notices {
+		noticeTimes[notice.SwitchID] = min(cmp.Or(noticeTimes[notice.SwitchID], notice.Time), notice.Time)
+	}
 	for switchID, needTime := range needTimes {
 		delay := checker.Infinite
-		if index := slices.IndexFunc(h.Notices, func(notice history.Notice) bool { return notice.SwitchID == switchID }); index >= 0 {
-			delay = h.Notices[index].Time.Sub(needTime)
+		if noticeTime, found := noticeTimes[switchID]; found {
+			delay = noticeTime.Sub(needTime)
 		}
 		r.DeadSwitchNotice = max(r.DeadSwitchNotice, Seconds(delay))
 	}

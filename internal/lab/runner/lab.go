@@ -21,6 +21,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
+	"github.com/curiocloud/hoptrace/internal/lab/report"
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
 	"github.com/curiocloud/hoptrace/internal/lab/topology"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -55,6 +56,10 @@ type Options struct {
 	Capture bool
 	// KeepsLedger leaves the whole ledger in the history, however large it is.
 	KeepsLedger bool
+	// OmittedGroup, if set, is a report group whose flows and traces the run leaves out.
+	OmittedGroup string
+	// Baseline, unless it is nil, is the report with which relative targets compare.
+	Baseline report.Values
 	// IsInteractive prepares for faults that the scenario does not list.
 	IsInteractive bool
 	// Progress receives one line for each step.
@@ -98,6 +103,9 @@ type Lab struct {
 // working when ctx ends, and must be closed.
 func Start(ctx context.Context, options Options) (*Lab, error) {
 	plan, err := topology.Compile(options.Scenario, options.Seed)
+	if err == nil && options.OmittedGroup != "" {
+		err = plan.OmitGroup(options.OmittedGroup)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", options.Name, err)
 	}
@@ -178,7 +186,7 @@ func (l *Lab) connectAPI() (err error) {
 	for _, node := range l.Cluster.ListActiveNodes(cluster.Controller) {
 		l.controllers[node.ServiceAddress()] = node
 	}
-	l.api, err = l.newClient(l.ListServers(), 0)
+	l.api, err = l.newClient(l.ListServers(), l.Cluster.Token, 0)
 	return err
 }
 
@@ -227,9 +235,9 @@ func (l *Lab) ListServers() []string {
 	return servers
 }
 
-func (l *Lab) newClient(servers []string, retryTimeout time.Duration) (*client.Client, error) {
+func (l *Lab) newClient(servers []string, token string, retryTimeout time.Duration) (*client.Client, error) {
 	return client.New(client.Config{
-		Servers: servers, TLS: &tls.Config{RootCAs: l.Cluster.Authority.Pool()}, Token: l.Cluster.Token,
+		Servers: servers, TLS: &tls.Config{RootCAs: l.Cluster.Authority.Pool()}, Token: token,
 		FailoverDelay: l.options.Scenario.Clients.FailoverDelay, RetryTimeout: retryTimeout, Interceptors: l.buildInterceptors(),
 	})
 }

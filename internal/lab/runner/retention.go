@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/cli/client"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 )
 
@@ -13,10 +14,14 @@ const recoveryPeriod = 10 * time.Second
 
 // resubmitTraces repeats each submission. The checker finds a second trace, or another verdict, in the replies.
 func (w *workload) resubmitTraces() {
+	callers := map[*history.Trace]*client.Client{}
+	for index, record := range w.history.Traces {
+		callers[record] = w.getCaller(w.judgedTraces[index])
+	}
 	w.forEachTrace(func(ctx context.Context, record *history.Trace, traceID string) {
 		ctx, cancel := context.WithTimeout(ctx, gracePeriod)
 		defer cancel()
-		if _, err := w.api.CreateTrace(ctx, record.Request, record.IdempotencyKey); err != nil {
+		if _, err := callers[record].CreateTrace(ctx, record.Request, record.IdempotencyKey); err != nil {
 			w.addProblem("the idempotency key of %s (%s) could not be used again: %v", record.Name, traceID, err)
 		}
 	})

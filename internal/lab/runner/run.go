@@ -66,6 +66,9 @@ func (l *Lab) finishRun(result *Result, err error) (*Result, error) {
 		return nil, err
 	}
 	result.Report = report.Build(result.History, result.Judgement)
+	if err := result.Report.CheckTargets(result.History.Run.Targets, l.options.Baseline); err != nil {
+		return nil, err
+	}
 	result.Problems = append(result.Problems, l.problems...)
 	for index, planned := range l.judgedTraces {
 		if expect := planned.Flow.Group.Expect; expect != nil {
@@ -180,5 +183,6 @@ func (l *Lab) describeRun(endTime ledger.Time, clockTolerance time.Duration) his
 		SwitchCount: len(l.Plan.Switches), VMCount: l.Plan.VMCount(), MachineCount: l.Cluster.Layout.CountMachines(),
 		ProcessCount:    len(l.Cluster.ListActiveNodes(cluster.Controller, cluster.Collector)),
 		ControllerCount: settings.ControllerCount, CollectorCount: l.options.Scenario.CountCollectors(),
+		ZoneLosses: l.Plan.Faults.ZoneLosses, Targets: l.options.Scenario.Targets,
 	}
 }

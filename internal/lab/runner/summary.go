@@ -44,6 +44,12 @@ func (r *Result) WriteSummary(writer io.Writer) error {
 			return err
 		}
 	}
+	if len(r.Report.Targets) > 0 {
+		text.WriteString("\n")
+		if err := r.Report.WriteTargets(&text); err != nil {
+			return err
+		}
+	}
 	var indexes []int
 	for index, judged := range r.Judgement.Traces {
 		if judged.Answerable && judged.Miss == "" && r.History.Traces[index].Final.GetVerdict() != nil {

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -41,6 +42,8 @@ type workload struct {
 	waitForFaults func(*topology.Trace)
 	// readers has one client for each controller.
 	readers []*client.Client
+	// callers has the client of each of the scenario's callers by name.
+	callers map[string]*client.Client
 	// finalReadDeadline is gracePeriod after the last final read that was answered, in lab time.
 	finalReadDeadline atomic.Int64
 
@@ -56,14 +59,23 @@ type workload struct {
 }
 
 func newWorkload(lab *Lab, onVerdict func(*topology.Trace, *pb.Trace)) (*workload, error) {
-	w := &workload{Lab: lab, onVerdict: onVerdict, finishedCounts: map[*topology.Flow]int{}}
+	w := &workload{Lab: lab, onVerdict: onVerdict, finishedCounts: map[*topology.Flow]int{}, callers: map[string]*client.Client{}}
 	w.stopFlows = lab.stopFlows
 	for _, server := range lab.ListServers() {
-		reader, err := lab.newClient([]string{server}, readTimeout)
+		reader, err := lab.newClient([]string{server}, lab.Cluster.Token, readTimeout)
 		if err != nil {
 			return nil, err
 		}
 		w.readers = append(w.readers, reader)
+	}
+	for _, caller := range lab.options.Scenario.Clients.Callers {
+		token, err := lab.Cluster.ReadCallerToken(caller.Name)
+		if err != nil {
+			return nil, err
+		}
+		if w.callers[caller.Name], err = lab.newClient(lab.ListServers(), token, 0); err != nil {
+			return nil, err
+		}
 	}
 	for _, planned := range lab.Plan.Traces {
 		if planned.IsUnjudged {
@@ -72,7 +84,8 @@ func newWorkload(lab *Lab, onVerdict func(*topology.Trace, *pb.Trace)) (*workloa
 		lab.judgedTraces, w.traceIDs = append(lab.judgedTraces, planned), append(w.traceIDs, "")
 		lab.history.Traces = append(lab.history.Traces, &history.Trace{
 			Name: planned.Name, IdempotencyKey: client.NewIdempotencyKey(), Request: planned.BuildRequest(),
-			Groups: []string{planned.Flow.Group.Name}, Flows: planned.Flow.Traffic, Paths: planned.Flow.Paths, StaleInventory: planned.StaleInventory,
+			Groups: planned.Flow.ReportGroups, Tenant: planned.Flow.Tenant(),
+			Flows: planned.Flow.Traffic, Paths: planned.Flow.Paths, StaleInventory: planned.StaleInventory,
 		})
 	}
 	return w, nil
@@ -82,6 +95,14 @@ func (w *workload) close() {
 	for _, reader := range w.readers {
 		reader.Close()
 	}
+	for _, caller := range w.callers {
+		caller.Close()
+	}
+}
+
+// getCaller returns the client that submits planned.
+func (w *workload) getCaller(planned *topology.Trace) *client.Client {
+	return cmp.Or(w.callers[planned.Flow.Group.Caller], w.api)
 }
 
 // submitTraces submits each trace at its time, whatever has become of the earlier ones, and returns when all have
@@ -159,11 +180,11 @@ func (w *workload) driveUnjudgedTrace(planned *topology.Trace) {
 
 // driveTrace submits request, calls onAcknowledged with the trace's ID, and returns the trace with its verdict or nil.
 func (w *workload) driveTrace(ctx context.Context, planned *topology.Trace, request *pb.TraceRequest, idempotencyKey string, onAcknowledged func(string)) *pb.Trace {
-	config := &planned.Flow.Group.Trace
+	config, caller := &planned.Flow.Group.Trace, w.getCaller(planned)
 	defer w.finishTrace(planned.Flow)
 	createContext, cancelCreate := context.WithTimeout(ctx, w.computeTimeout(config.Deadline))
 	defer cancelCreate()
-	created, err := w.api.CreateTraceWithUnusedKey(createContext, request, idempotencyKey)
+	created, err := caller.CreateTraceWithUnusedKey(createContext, request, idempotencyKey)
 	if err != nil {
 		if classifyError(err) != history.StatusRefused || !w.options.Scenario.Clients.AllowRefusals {
 			w.addProblem("%s was not acknowledged: %v", planned.Name, err)
@@ -180,11 +201,11 @@ func (w *workload) driveTrace(ctx context.Context, planned *topology.Trace, requ
 	if config.CancelAfter != 0 {
 		w.background.Go(func() {
 			if w.sleepUntil(ctx, planned.SubmitTime+config.CancelAfter) {
-				_, _ = w.api.CancelTrace(ctx, created.GetId()) // The history has the result.
+				_, _ = caller.CancelTrace(ctx, created.GetId()) // The history has the result.
 			}
 		})
 	}
-	decided, err := w.api.WaitForVerdict(ctx, created.GetId(), false)
+	decided, err := caller.WaitForVerdict(ctx, created.GetId(), false)
 	if err != nil {
 		return nil // The checker reports the missing verdict.
 	}

@@ -51,6 +51,12 @@ func (v *validator) completeScenario() {
 	checkRange(v, "clients.judged_share", scenario.Clients.JudgedShare, 1e-6, 1)
 	checkRange(v, "clients.failover_delay", scenario.Clients.FailoverDelay, 0, time.Minute)
 	checkRange(v, "clients.reads_per_second", scenario.Clients.ReadsPerSecond, 0.01, 10_000)
+	v.completeCallers(scenario.Clients.Callers)
+	for index, target := range scenario.Targets {
+		if target.Key == "" || target.Minimum == nil && target.Maximum == nil {
+			v.reportf(fmt.Sprintf("targets[%d]", index), "needs a key of the report, and min or max")
+		}
+	}
 	if scenario.Fleet != nil {
 		v.completeFleet(scenario.Fleet)
 	}
@@ -114,6 +120,7 @@ func (v *validator) completeFleet(fleet *Fleet) {
 	checkRange(v, "fleet.tenant_skew", fleet.TenantSkew, 0, 4)
 	checkRange(v, "fleet.gateway_skew", fleet.GatewaySkew, 0, 4)
 	checkRange(v, "fleet.unlisted_share", fleet.UnlistedShare, 0, 1)
+	v.checkZones(fleet)
 }
 
 func (v *validator) completeGroup(key string, group *FlowGroup) {
@@ -121,6 +128,7 @@ func (v *validator) completeGroup(key string, group *FlowGroup) {
 	if group.Tenant != "" {
 		v.checkName(key+".tenant", group.Tenant)
 	}
+	v.completeGroupLabels(key, group)
 	fillZero(&group.Protocol, "tcp")
 	fillZero(&group.IPVersion, 4)
 	fillZero(&group.DestinationPort, 443)

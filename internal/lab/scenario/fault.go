@@ -36,6 +36,7 @@ const (
 // The faults of nodes.
 const (
 	Kill            Kind = "kill"
+	PowerLoss       Kind = "power_loss"
 	Pause           Kind = "pause"
 	Restart         Kind = "restart"
 	KillProcess     Kind = "kill_process"
@@ -100,12 +101,13 @@ type Fault struct {
 	// Hop selects a hop of the flow's path, and Branch one of its switches.
 	Hop    string `yaml:"hop"`
 	Branch *int   `yaml:"branch"`
-	// Switch, Controller and Collector are names or selectors. Count and Role qualify a selector.
+	// Switch, Controller and Collector are names or selectors. Count, Role and Zone qualify a selector.
 	Switch     string `yaml:"switch"`
 	Controller string `yaml:"controller"`
 	Collector  string `yaml:"collector"`
 	Count      int    `yaml:"count"`
 	Role       Role   `yaml:"role"`
+	Zone       string `yaml:"zone"`
 
 	// Start and Duration are drawn once for each occurrence. Without Start, a fault is active before traffic starts.
 	Start    Delay `yaml:"start"`
@@ -165,7 +167,7 @@ func (f *Fault) IsControlPlaneFault() bool {
 
 // StopsNode reports whether a controller or collector with the fault f does no work.
 func (f *Fault) StopsNode() bool {
-	return slices.Contains([]Kind{Kill, Pause, Restart, EmptyDisk, OldDisk, RemoveCollector}, f.Kind) || f.Kind == Partition && len(f.Peers) == 0
+	return slices.Contains([]Kind{Kill, PowerLoss, Pause, Restart, EmptyDisk, OldDisk, RemoveCollector}, f.Kind) || f.Kind == Partition && len(f.Peers) == 0
 }
 
 // IsSwitchProcessFault reports whether f concerns the processes that run its switches.
@@ -210,6 +212,7 @@ func buildKindRules() map[Kind]kindRule {
 		Migrate:         {isNetwork: true, targets: hopTarget, keys: "to stale_routes stale_inventory"},
 		Takeover:        {isNetwork: true, targets: hopTarget, keys: "duration direction to!"},
 		Kill:            {targets: switchTargets | controlPlaneTargets, keys: "duration loses_records after_backlog"},
+		PowerLoss:       {targets: switchTargets | controlPlaneTargets, keys: "duration"},
 		Pause:           {targets: switchTargets | controlPlaneTargets, keys: "duration"},
 		Restart:         {targets: switchTargets | controlPlaneTargets, keys: "forwarding_gap loses_records"},
 		KillProcess:     {targets: switchTargets, keys: "duration!"},

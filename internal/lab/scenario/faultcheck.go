@@ -105,7 +105,7 @@ func (v *validator) checkFaultKeys(key string, fault *Fault, rule kindRule, grou
 				targetKeys = append(targetKeys, name)
 			}
 		}
-		allowed = append(append(allowed, targetKeys...), "count", "role")
+		allowed = append(append(allowed, targetKeys...), "count", "role", "zone")
 	}
 	hasTarget := false
 	value := reflect.ValueOf(*fault)
@@ -279,6 +279,9 @@ func (v *validator) checkNodes(key string, fault *Fault) {
 	}
 	if fault.IsControlPlaneFault() && fault.LosesRecords {
 		v.reportf(key+".loses_records", "applies only to a switch")
+	}
+	if fault.Zone != "" {
+		v.checkFaultZone(key+".zone", fault)
 	}
 	if fault.Role != "" {
 		checkChoice(v, key+".role", fault.Role, SwitchRoles...)

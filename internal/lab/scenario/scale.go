@@ -33,7 +33,10 @@ func (s *Scenario) Scale(factor float64) error {
 	}
 	if fleet := s.Fleet; fleet != nil {
 		for role, count := range fleet.getCountFields() {
-			scaleCount(count, max(min(2, *count), s.CountRequiredSwitches(role)))
+			minimum := max(min(2, *count), s.CountRequiredSwitches(role))
+			if scaleCount(count, minimum); fleet.HasPairs(role) && *count > 0 {
+				*count = max(2*minimum, *count+*count%2)
+			}
 		}
 		scaleCount(&fleet.TenantCount, 1)
 		scaleCount(&fleet.VMCount, fleet.TenantCount)

@@ -4,6 +4,7 @@ package scenario
 import (
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
 )
 
@@ -19,6 +20,8 @@ type Scenario struct {
 	Flows    []FlowGroup `yaml:"flows"`
 	// Faults apply to nodes. Their times count from the start of the run.
 	Faults []Fault `yaml:"faults"`
+	// Targets are reported as met or missed.
+	Targets []history.Target `yaml:"targets"`
 	// RealNetwork, unless it is nil, replaces Switches, Fleet, Flows and Faults.
 	RealNetwork *RealNetwork `yaml:"real_network"`
 }
@@ -63,6 +66,11 @@ type Fleet struct {
 	GatewaySkew       float64 `yaml:"gateway_skew"`
 	// UnlistedShare is the share of each network's routers, NATs and load balancers that the inventory omits.
 	UnlistedShare float64 `yaml:"unlisted_share"`
+	// ZoneCount and RackSize, the number of hypervisors in a rack, are 0 for a fleet without such labels.
+	ZoneCount int `yaml:"zone_count"`
+	RackSize  int `yaml:"rack_size"`
+	// HasFailoverPairs pairs the routers, and the gateways, across zones.
+	HasFailoverPairs bool `yaml:"has_failover_pairs"`
 }
 
 // GetSwitchCount returns the number of switches with role, which is one of SwitchRoles.
@@ -88,7 +96,8 @@ type Clients struct {
 	// ResubmitsAtEnd submits each trace again with its idempotency key after the final reads.
 	ResubmitsAtEnd bool `yaml:"resubmits_at_end"`
 	// JudgedShare of the traces are judged against the ledger. Of the others the lab keeps only the outcome and the waits.
-	JudgedShare float64 `yaml:"judged_share"`
+	JudgedShare float64  `yaml:"judged_share"`
+	Callers     []Caller `yaml:"callers"`
 }
 
 // Defaults holds the values of the keys that a flow group leaves out.
@@ -106,6 +115,11 @@ type FlowGroup struct {
 	Protocol        string `yaml:"protocol"`
 	IPVersion       int    `yaml:"ip_version"`
 	DestinationPort uint16 `yaml:"destination_port"`
+	// Caller names one of Clients.Callers. Without it, the administrator submits the traces.
+	Caller string `yaml:"caller"`
+	// ReportGroups are the groups of the report that count the traces. The default is Name.
+	ReportGroups []string `yaml:"report_groups"`
+	Overlay      Overlay  `yaml:"overlay"`
 	// Parse moves Path into PathMix.
 	Path    Path           `yaml:"path"`
 	PathMix []WeightedPath `yaml:"path_mix"`

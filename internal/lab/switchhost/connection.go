@@ -71,8 +71,9 @@ func (s *hostedSwitch) serveDescriptor(ctx context.Context, descriptor int) erro
 		return err
 	}
 	defer connection.Close()
+	socket := connection.(*net.TCPConn)
 	if !s.injector.HasAgent() {
-		return nil
+		return s.silenceConnection(socket)
 	}
 	config, err := s.loadTLSConfig()
 	if err != nil {
@@ -82,7 +83,7 @@ func (s *hostedSwitch) serveDescriptor(ctx context.Context, descriptor int) erro
 	if collector, isAuthenticated := s.authenticateCollector(ctx, secured); isAuthenticated {
 		ctx, disconnect := context.WithCancel(ctx)
 		defer disconnect()
-		_ = agent.ServeExchange(ctx, agent.NewConnection(secured), func(notify func()) agent.Exchange {
+		_ = agent.ServeExchange(ctx, poweredConnection{agent.NewConnection(secured), s, socket}, func(notify func()) agent.Exchange {
 			return samplerObserver{s.injector.OpenLink(collector, notify, disconnect), s}
 		})
 	}

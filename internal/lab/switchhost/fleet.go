@@ -201,6 +201,9 @@ func (f *fleet) close() error {
 	}
 	for _, s := range f.switches {
 		s.injector.Close()
+		s.silence.mutex.Lock()
+		err = errors.Join(err, s.silence.closeConnectionsLocked())
+		s.silence.mutex.Unlock()
 	}
 	for _, file := range f.recordFiles {
 		err = errors.Join(err, file.Close())

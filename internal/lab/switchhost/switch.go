@@ -34,6 +34,7 @@ type hostedSwitch struct {
 	// queues[0] belongs to worker, and its sockets also send.
 	queues   []*receiveQueue
 	listener int
+	silence  silence
 	// tapDescriptors is indexed by port name, and does not change after the start.
 	tapDescriptors map[string]int
 	// loadTLSConfig issues the agent's certificate at the first connection, so that an idle switch needs none.

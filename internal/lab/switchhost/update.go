@@ -129,7 +129,10 @@ func (f *fleet) startFlows(update *Update, now time.Duration) {
 func (f *fleet) clearFault(id string) {
 	for _, s := range f.faultSwitches[id] {
 		s.ClearFault(id)
-		s.injector.Clear(id)
+		wasPoweredOff := s.injector.IsPoweredOff()
+		if s.injector.Clear(id); wasPoweredOff {
+			s.worker.post(s.reconcilePower)
+		}
 	}
 	delete(f.faultSwitches, id)
 }
@@ -158,5 +161,8 @@ func (f *fleet) injectTracerFault(fault *faults.Fault) {
 			f.faultSwitches[fault.ID] = append(f.faultSwitches[fault.ID], s)
 			s.injector.Inject(fault)
 		}
+	}
+	if fault.IsPowerLoss {
+		f.schedulePowerLoss(fault, f.faultSwitches[fault.ID])
 	}
 }

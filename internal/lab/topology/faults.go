@@ -28,6 +28,8 @@ type Faults struct {
 	Actions    []*Action
 	// Backlogs end some of the Tracer faults early.
 	Backlogs []Backlog
+	// ZoneLosses describe some of the Tracer faults.
+	ZoneLosses []history.ZoneLoss
 	// Tables are the routes of detours. Those of Plan.Faults are already part of Plan.Switches.
 	Tables TableSet
 }
@@ -73,6 +75,10 @@ func (f *Faults) shift(offset time.Duration) {
 	for _, fault := range f.Tracer {
 		shiftUnlessZero(&fault.Start, offset)
 		shiftUnlessZero(&fault.End, offset)
+	}
+	for index := range f.ZoneLosses {
+		shiftUnlessZero(&f.ZoneLosses[index].Start, offset)
+		shiftUnlessZero(&f.ZoneLosses[index].End, offset)
 	}
 	for _, migration := range f.Migrations {
 		migration.Time += offset
@@ -150,6 +156,10 @@ func (p *Plan) compileScenarioFault(compiled *Faults, fault *scenario.Fault, ori
 		if err != nil {
 			return err
 		}
+		if fault.IsZoneLoss() {
+			span := history.Span{Start: ledger.Time(drawn.start), End: ledger.Time(drawn.end)}
+			compiled.ZoneLosses = append(compiled.ZoneLosses, history.ZoneLoss{Span: span, Zone: fault.Zone, FaultID: drawn.id})
+		}
 		if !fault.IsNetworkFault() {
 			p.addSwitchFault(compiled, drawn, switchIDs)
 			continue
@@ -173,12 +183,12 @@ func (p *Plan) selectSwitches(fault *scenario.Fault, instant time.Duration) ([]s
 	}
 	var candidates []string
 	for _, member := range p.Switches {
-		if fault.Role == "" || member.Role == fault.Role {
+		if member.Role == cmp.Or(fault.Role, member.Role) && member.zone == cmp.Or(fault.Zone, member.zone) {
 			candidates = append(candidates, member.ID)
 		}
 	}
 	if len(candidates) == 0 {
-		return nil, fmt.Errorf("role is %s, but the scenario has no such switch", fault.Role)
+		return nil, fmt.Errorf("role is %q and zone is %q, but the scenario has no such switch", fault.Role, fault.Zone)
 	}
 	if fault.Switch == scenario.All {
 		return candidates, nil
@@ -234,7 +244,7 @@ func (p *Plan) addSwitchFault(compiled *Faults, drawn occurrence, switchIDs []st
 			&Action{ID: drawn.id, Start: drawn.start, End: drawn.end, Fault: drawn.Fault, SwitchIDs: switchIDs})
 		return
 	}
-	if drawn.Switch == scenario.All && drawn.Role == "" {
+	if drawn.Switch == scenario.All && drawn.Role == "" && drawn.Zone == "" {
 		switchIDs = nil
 	}
 	fault := &faults.Fault{
@@ -246,6 +256,8 @@ func (p *Plan) addSwitchFault(compiled *Faults, drawn occurrence, switchIDs []st
 	switch drawn.Kind {
 	case scenario.Kill:
 		fault.Kind = faults.StopSwitch
+	case scenario.PowerLoss:
+		fault.Kind, fault.IsPowerLoss = faults.StopSwitch, true
 	case scenario.Pause:
 		fault.Kind = faults.PauseSwitch
 	case scenario.LoseReplies:
@@ -260,7 +272,7 @@ func (p *Plan) addSwitchFault(compiled *Faults, drawn occurrence, switchIDs []st
 			"": faults.Partition, scenario.Outgoing: faults.PartitionToCollectors, scenario.Incoming: faults.PartitionFromCollectors,
 		}[drawn.OneWay]
 	}
-	fault.KeepsRecords = fault.StopsAgent() && !drawn.LosesRecords
+	fault.KeepsRecords = fault.StopsAgent() && !drawn.LosesRecords && !fault.IsPowerLoss
 	compiled.Tracer = append(compiled.Tracer, fault)
 	if drawn.UntilRecordCount > 0 {
 		compiled.Backlogs = append(compiled.Backlogs, Backlog{fault, drawn.UntilRecordCount})

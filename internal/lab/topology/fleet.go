@@ -52,6 +52,7 @@ func (p *Plan) generateFleet() {
 			p.ensureSwitch(id, role)
 			p.fleet.switchIDs[role] = append(p.fleet.switchIDs[role], id)
 		}
+		p.locateSwitches(role)
 	}
 	ranks := p.fleet.tenantRanks
 	for rank := range ranks {
@@ -77,10 +78,15 @@ func (p *Plan) assignSwitches(role scenario.Role) {
 	ranks := newZipf(len(pool), p.Scenario.Fleet.GatewaySkew)
 	for _, tenant := range p.fleet.networks {
 		for range min(count, len(pool)) {
-			id, _ := findUnused(pool, ranks.drawRank(p.random), tenant.switchIDs[role])
+			id, found := findUnused(pool, ranks.drawRank(p.random), p.addPartners(tenant.switchIDs[role]))
+			if !found {
+				break
+			}
 			tenant.switchIDs[role] = append(tenant.switchIDs[role], id)
 			if p.random.Float64() >= p.Scenario.Fleet.UnlistedShare || role == scenario.Gateway {
-				tenant.listSwitch(id, role == scenario.Gateway)
+				for _, listedID := range p.addPartners([]string{id}) {
+					tenant.listSwitch(listedID, role == scenario.Gateway)
+				}
 			}
 		}
 	}
@@ -96,9 +102,10 @@ func findUnused(pool []string, startIndex int, used []string) (id string, found 
 	return "", false
 }
 
-// drawSwitch returns a switch with role that is not in used: one of tenant's if possible, else one of the fleet's,
-// else a new one named fallbackID.
+// drawSwitch returns a switch with role that is not in used, nor a partner of one that is: one of tenant's if
+// possible, else one of the fleet's, else a new one named fallbackID.
 func (p *Plan) drawSwitch(tenant *network, role scenario.Role, used []string, fallbackID string) string {
+	used = p.addPartners(used)
 	pools := [][]string{tenant.switchIDs[role]}
 	if p.fleet != nil {
 		pools = append(pools, p.fleet.switchIDs[role])

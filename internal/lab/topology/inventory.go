@@ -153,7 +153,7 @@ func (p *Plan) Inventory(getAgentAddress func(index int) string) iter.Seq[*pb.In
 			if !flushIfFull() {
 				return
 			}
-			entry := &pb.Switch{Id: member.ID, AgentAddress: getAgentAddress(index)}
+			entry := &pb.Switch{Id: member.ID, AgentAddress: getAgentAddress(index), Zone: member.zone, Rack: member.rack}
 			if !p.Scenario.Switches.OmitsFailoverGroups {
 				entry.FailoverGroup = member.failoverGroup
 			}

@@ -50,6 +50,9 @@ type Switch struct {
 	Tables vswitch.Tables
 	// failoverGroup is the ID of one of the switches with which a takeover connects this one. It is empty for a hypervisor.
 	failoverGroup string
+	zone, rack    string
+	// partner is the other switch of its failover pair, or nil.
+	partner *Switch
 }
 
 // Flow is one arrival of a flow group.
@@ -63,6 +66,8 @@ type Flow struct {
 	Paths   []history.Path
 	// Request traces the flow.
 	Request *pb.TraceRequest
+	// ReportGroups are the groups of the report that count the flow's traces.
+	ReportGroups []string
 
 	route      route
 	migrations []*Migration
@@ -103,6 +108,10 @@ func Compile(source *scenario.Scenario, seed uint64) (*Plan, error) {
 	if source.Fleet != nil {
 		plan.generateFleet()
 	}
+	// The flows fail over in a zone loss, and the other faults choose their switches by the flows.
+	if err := plan.compileScenarioFaults(true); err != nil {
+		return nil, err
+	}
 	for index := range source.Flows {
 		plan.addArrivals(&source.Flows[index])
 	}
@@ -113,10 +122,8 @@ func Compile(source *scenario.Scenario, seed uint64) (*Plan, error) {
 		}
 	}
 	slices.SortStableFunc(plan.Traces, func(a, b *Trace) int { return cmp.Compare(a.SubmitTime, b.SubmitTime) })
-	for index := range source.Faults {
-		if err := plan.compileScenarioFault(&plan.Faults, &source.Faults[index], LeadTime); err != nil {
-			return nil, fmt.Errorf("faults[%d]: %w", index, err)
-		}
+	if err := plan.compileScenarioFaults(false); err != nil {
+		return nil, err
 	}
 	for _, member := range plan.Switches {
 		if member.Role != scenario.Hypervisor && member.Role != scenario.Router {
@@ -125,6 +132,34 @@ func Compile(source *scenario.Scenario, seed uint64) (*Plan, error) {
 	}
 	return plan, nil
 }
+
+// compileScenarioFaults compiles the top-level faults that are zone losses, or the others.
+func (p *Plan) compileScenarioFaults(areZoneLosses bool) error {
+	for index := range p.Scenario.Faults {
+		fault := &p.Scenario.Faults[index]
+		if fault.IsZoneLoss() != areZoneLosses {
+			continue
+		}
+		if err := p.compileScenarioFault(&p.Faults, fault, LeadTime); err != nil {
+			return fmt.Errorf("faults[%d]: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// OmitGroup removes the flows and the traces of the report group name. All else stays as the seed drew it.
+func (p *Plan) OmitGroup(name string) error {
+	flowCount := len(p.Flows)
+	p.Flows = slices.DeleteFunc(p.Flows, func(member *Flow) bool { return slices.Contains(member.ReportGroups, name) })
+	p.Traces = slices.DeleteFunc(p.Traces, func(trace *Trace) bool { return slices.Contains(trace.Flow.ReportGroups, name) })
+	if len(p.Flows) == flowCount || len(p.Flows) == 0 {
+		return fmt.Errorf("the omitted group is %q, expected a report group that has some of the flows", name)
+	}
+	return nil
+}
+
+// Tenant returns the name of the flow's tenant.
+func (f *Flow) Tenant() string { return f.route.network.tenant }
 
 // Shift moves every time of p later by offset, except that a fault that is active from 0 stays so.
 func (p *Plan) Shift(offset time.Duration) {
@@ -184,7 +219,7 @@ func numberName(name, separator string, index, count int) string {
 func (p *Plan) compileFlow(added *Flow) error {
 	group := added.Group
 	path := drawWeighted(p.random, group.PathMix, func(choice scenario.WeightedPath) float64 { return choice.Weight }).Path
-	added.route = p.drawRoute(group, path)
+	added.route = p.drawRoute(group, path, added.Arrival)
 	added.Traffic = []traffic.Flow{p.buildTraffic(added)}
 	added.Request = buildRequest(added)
 	for switchID, tables := range added.route.buildTables(added.Traffic[0].ID) {
@@ -200,6 +235,10 @@ func (p *Plan) compileFlow(added *Flow) error {
 	if err := p.compileFlowFaults(&compiled, added, flowFaults, added.Arrival); err != nil {
 		return err
 	}
+	if added.ReportGroups = group.ReportGroups; p.losesBesideDeadStandby(&compiled, added) {
+		added.ReportGroups = append(slices.Clip(added.ReportGroups), DeadStandbyGroup)
+	}
+	p.addFailovers(&compiled, added)
 	for switchID, tables := range compiled.Tables {
 		mergeTables(&p.switchesByID[switchID].Tables, tables)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -47,7 +48,7 @@ func (r *route) listSwitchIDs() []string {
 // getEntryPort returns the name of the port at which forward packets enter.
 func (r *route) getEntryPort() string { return getPortName(r.source) }
 
-func (p *Plan) drawRoute(group *scenario.FlowGroup, path scenario.Path) route {
+func (p *Plan) drawRoute(group *scenario.FlowGroup, path scenario.Path, arrival time.Duration) route {
 	drawn := route{group: group, path: path}
 	if group.Tenant == "" && path.UsesFleet() {
 		drawn.network = p.fleet.networks[p.fleet.tenantRanks.drawRank(p.random)]
@@ -55,12 +56,18 @@ func (p *Plan) drawRoute(group *scenario.FlowGroup, path scenario.Path) route {
 		drawn.network = p.ensureNetwork(cmp.Or(group.Tenant, group.Name))
 	}
 	for _, hop := range path.GetSwitchHops() {
+		if links := group.Overlay.Links; len(links) > 0 {
+			hop.Link = links[p.random.IntN(len(links))]
+		}
+		hop.MTU = cmp.Or(group.Overlay.MTU, hop.MTU)
 		drawn.hops = append(drawn.hops, routeHop{Hop: hop})
 	}
 	for index := range drawn.hops {
 		p.drawHopSwitches(&drawn, index)
 	}
-	if !path.IsFromOutside() {
+	if entry := &drawn.hops[0]; path.IsFromOutside() {
+		entry.Switches = []string{p.chooseEntryGateway(entry.Switches[0], arrival)}
+	} else {
 		drawn.source = p.allocateVM(drawn.network, drawn.hops[0].Switches[0], group.IPVersion)
 	}
 	if !path.IsToOutside() {
@@ -90,7 +97,9 @@ func (p *Plan) drawHopSwitches(drawn *route, index int) {
 		}
 		isAssigned := slices.Contains(drawn.network.switchIDs[hop.Role], id)
 		if isEntry || hop.Role != scenario.Hypervisor && !isAssigned && !drawn.group.Unlisted {
-			drawn.network.listSwitch(id, isEntry || hop.Role == scenario.Gateway)
+			for _, listedID := range p.addPartners([]string{id}) {
+				drawn.network.listSwitch(listedID, isEntry || hop.Role == scenario.Gateway)
+			}
 		}
 	}
 	if isEntry {
