@@ -263,7 +263,9 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 	defer p.startWebPage(ctx, opened, service, mux)()
 	p.controller.Store(service)
 	p.services.Store(mux)
-	p.readiness.setCheck(func(ctx context.Context) error { return cmp.Or(p.checkSplit(), p.checkWritePath(), traces.CheckReady(ctx)) })
+	p.readiness.setCheck(func(ctx context.Context) error {
+		return cmp.Or(p.checkSplit(), p.checkWritePath(), traces.CheckReady(ctx))
+	})
 	p.logger.Info("the controller is ready", "api_address", p.options.apiAddress)
 	return service.Run(ctx)
 }

@@ -40,6 +40,8 @@ const (
 	// peerIdleTimeout ends a connection on which no byte moves.
 	peerIdleTimeout = 10 * time.Second
 	maxMessageBytes = 64 << 10
+	// maxIdlePeerConnectionCount is for one peer.
+	maxIdlePeerConnectionCount = 8
 )
 
 type reportRequest struct {
@@ -48,25 +50,46 @@ type reportRequest struct {
 }
 
 // peerClient calls the peer listeners of other members.
-type peerClient struct{ client *http.Client }
+type peerClient struct {
+	// client opens a connection for each call, and frequentClient reuses its connections.
+	client, frequentClient *http.Client
+}
 
 func newPeerClient(credentials *pki.Credentials, sourceAddress string) (peerClient, error) {
 	info := buildPeerTLSInfo(credentials, sourceAddress)
-	roundTripper, err := transport.NewTimeoutTransport(info.TLSInfo, time.Second, peerIdleTimeout, peerIdleTimeout)
-	if err == nil {
-		addIdleTimeout(roundTripper, peerIdleTimeout)
-		err = info.secureTransport(roundTripper)
+	single, singleErr := transport.NewTimeoutTransport(info.TLSInfo, time.Second, peerIdleTimeout, peerIdleTimeout)
+	reusing, reusingErr := transport.NewTransport(info.TLSInfo, time.Second)
+	if err := errors.Join(singleErr, reusingErr); err != nil {
+		return peerClient{}, err
 	}
-	return peerClient{client: &http.Client{Transport: roundTripper}}, err
+	addIdleTimeout(single, peerIdleTimeout)
+	// The idle timeout is below the server's, so that no request is sent on a connection that the server is closing.
+	reusing.MaxIdleConnsPerHost, reusing.IdleConnTimeout, reusing.TLSHandshakeTimeout = maxIdlePeerConnectionCount, peerIdleTimeout/2, barrierTimeout
+	reusing.DisableCompression, reusing.WriteBufferSize = true, 16<<10
+	return peerClient{client: &http.Client{Transport: single}, frequentClient: &http.Client{Transport: reusing}},
+		errors.Join(info.secureTransport(single), info.secureTransport(reusing))
 }
 
-// call posts body and passes a successful response to read.
+// call posts body on a new connection, and passes a successful response to read.
 func (c peerClient) call(ctx context.Context, address, path string, body []byte, read func(io.Reader) error) error {
+	return postRequest(ctx, c.client, address, path, body, read)
+}
+
+// exchange posts body on a connection that it reuses, and returns the response. ctx must have a deadline.
+func (c peerClient) exchange(ctx context.Context, address, path string, body []byte) (answer []byte, err error) {
+	err = postRequest(ctx, c.frequentClient, address, path, body, func(response io.Reader) (err error) {
+		answer, err = io.ReadAll(io.LimitReader(response, maxMessageBytes))
+		return err
+	})
+	return answer, err
+}
+
+func postRequest(ctx context.Context, client *http.Client, address, path string, body []byte, read func(io.Reader) error) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	response, err := c.client.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return err
 	}

@@ -36,13 +36,10 @@ func (c peerClient) sendProbe(ctx context.Context, address string) probeResult {
 	result := probeResult{startTime: time.Now()}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	err := c.call(ctx, address, probePath, probePadding, func(body io.Reader) error {
-		content, err := io.ReadAll(io.LimitReader(body, maxMessageBytes))
-		if err != nil {
-			return err
-		}
-		return json.Unmarshal(content, &result.answer)
-	})
+	answer, err := c.exchange(ctx, address, probePath, probePadding)
+	if err == nil {
+		err = json.Unmarshal(bytes.TrimRight(answer, " "), &result.answer)
+	}
 	result.isTimedOut, result.endTime = err != nil && ctx.Err() != nil, time.Now()
 	return result
 }

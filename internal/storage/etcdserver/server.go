@@ -134,6 +134,7 @@ func (s *Server) Run(ctx context.Context) error {
 		return err
 	}
 	defer stopPeerServer()
+	defer s.peers.frequentClient.CloseIdleConnections()
 
 	founding, err := s.runGuard(ctx)
 	if err == nil {
