@@ -114,6 +114,7 @@ func (f *fixture) subscribe(tag uint64, samplers ...*pb.Sampler) {
 	f.requestCount++
 	f.session.Handle(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{{
 		Tag: tag, DriverId: 1, RequestTime: f.requestCount, Lease: int64(time.Hour), FlushInterval: int64(time.Second), Samplers: samplers,
+		IsBatch: tag >= firstBatchTag && tag < 2*firstBatchTag,
 	}}})
 	f.read()
 }

@@ -15,6 +15,12 @@ const maxBurstMarkCount = 64
 // maxUnmetCount is the most expected bursts that may fail to come in two intervals before the flow counts as changed.
 const maxUnmetCount = 8
 
+// A sampler of a batch trace ranks after every interactive one: by batchPriority in its group, and by batchSlotDelay among groups.
+const (
+	batchPriority  = 1 << 63
+	batchSlotDelay = 24 * time.Hour
+)
+
 // groupEntry is a samplerGroup in the agent's table.
 type groupEntry = selectorEntry[samplerFilter, samplerGroup]
 
@@ -84,7 +90,7 @@ type contender struct {
 	priority uint64
 	// These are copies of the sampler's fields. isFirst is set until its first mark.
 	slotTime, interval time.Duration
-	isFirst            bool
+	isFirst, isBatch   bool
 	// turn has a round in its high 32 bits. The low bits are random, so no trace keeps one phase of a periodic flow.
 	turn uint64
 }
@@ -114,7 +120,7 @@ func (h *contenderHeap) Pop() any {
 }
 
 // offerPacket reports whether the packet that arrives at now, and has raised the matched count to matchedCount, should
-// be marked. slotTime is that of the sampler whose turn it is. rivalCount samplers of other groups match the packet too.
+// be marked. slotTime ranks the sampler whose turn it is. rivalCount samplers of other groups match the packet too.
 func (g *samplerGroup) offerPacket(now time.Duration, matchedCount uint64, rivalCount uint32) (slotTime time.Duration, isChosen bool) {
 	if !g.mutex.TryLock() {
 		return 0, false
@@ -166,7 +172,11 @@ func (g *samplerGroup) choosePacket(now time.Duration, position uint32) (slotTim
 		g.drawPosition()
 	}
 	// The first mark starts the flow counters of every hop, so it waits for no plan.
-	return g.ready[0].slotTime, isChosen || g.ready[0].isFirst
+	next := g.ready[0]
+	if slotTime = next.slotTime; next.isBatch {
+		slotTime += batchSlotDelay
+	}
+	return slotTime, isChosen || next.isFirst
 }
 
 func (g *samplerGroup) wakeContenders(now time.Duration) {
@@ -187,6 +197,9 @@ func (g *samplerGroup) makeReady(woken *contender) {
 		// A sampler that has slept or paused gains no rounds by it.
 		woken.turn = max(woken.turn>>32, g.turn>>32)<<32 | g.random.Uint64()>>32
 		woken.priority = woken.turn
+	}
+	if woken.isBatch {
+		woken.priority |= batchPriority
 	}
 	heap.Push(&g.ready, woken)
 }
@@ -254,7 +267,7 @@ func (g *samplerGroup) takeTurn() *contender {
 		return nil
 	}
 	chosen := g.ready[0]
-	g.turn = max(g.turn, chosen.priority)
+	g.turn = max(g.turn, chosen.priority&^batchPriority)
 	chosen.turn = g.turn + 1<<32
 	return chosen
 }
@@ -267,7 +280,7 @@ func (g *samplerGroup) updateContender(c *contender, s *sampler, canMark, isFirs
 	if c.queue != nil {
 		heap.Remove(c.queue, c.index)
 	}
-	c.sampler, c.slotTime, c.interval, c.isFirst = s, s.slotTime, s.interval, isFirst
+	c.sampler, c.slotTime, c.interval, c.isFirst, c.isBatch = s, s.slotTime, s.interval, isFirst, s.trace.isBatch
 	g.interval, g.hasMixedIntervals = min(g.interval, s.interval), g.hasMixedIntervals || g.interval != s.interval
 	switch {
 	case !canMark:

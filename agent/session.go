@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/util/classqueue"
 	"github.com/curiocloud/hoptrace/internal/util/remoteclock"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -33,8 +34,8 @@ type Session struct {
 	notify        func()
 	closed        bool
 	subscriptions map[mark.Tag]*subscription
-	statusQueue   []*subscription
-	batchQueue    []*subscription
+	statusQueue   classqueue.Queue[subscription]
+	batchQueue    classqueue.Queue[subscription]
 	// refusals are the replies that belong to no subscription.
 	refusals []*pb.HopStatus
 	// drainingReleases has the tags whose conditional release waits for Datapath.Drain.
@@ -72,7 +73,7 @@ func (s *Session) Close() {
 		subscription.cancel()
 		s.agent.yield()
 	}
-	s.statusQueue, s.batchQueue, s.refusals = nil, nil, nil
+	s.statusQueue, s.batchQueue, s.refusals = classqueue.Queue[subscription]{}, classqueue.Queue[subscription]{}, nil
 }
 
 // Handle applies the requests in message.
@@ -143,6 +144,7 @@ func (s *Session) subscribe(request *pb.Subscribe, verified verifiedGrants, port
 	}
 	now := a.now()
 	current.driverID, current.requestTime, current.receiveTime = request.GetDriverId(), request.GetRequestTime(), now
+	t.isBatch = request.GetIsBatch()
 	current.setFlushInterval(max(minFlushInterval, clampLease(request.GetFlushInterval())))
 	current.setRecordLimit(request.GetRecordLimit())
 	current.reportsDeliveries, current.reportsDepartures = request.GetReportsDeliveries(), request.GetReportsDepartures()
@@ -249,8 +251,8 @@ func (s *Session) takeStatuses() []*pb.HopStatus {
 	statuses := slices.Clone(s.refusals[:refusalCount])
 	s.refusals = s.refusals[refusalCount:]
 	entryCount := 0
-	for len(s.statusQueue) > 0 && len(statuses) < maxMessageStatusCount && entryCount < maxMessageEntryCount {
-		if next := popFirst(&s.statusQueue); !next.trace.removed.Load() {
+	for s.statusQueue.Len() > 0 && len(statuses) < maxMessageStatusCount && entryCount < maxMessageEntryCount {
+		if next := s.statusQueue.Pop(); !next.trace.removed.Load() {
 			status := next.takeStatus()
 			statuses = append(statuses, status)
 			entryCount += len(status.GetNextSwitchIds()) + len(status.GetPreviousSwitchIds()) + len(status.GetDeliveries()) + len(status.GetDepartures()) +
@@ -265,8 +267,8 @@ func (s *Session) takeStatuses() []*pb.HopStatus {
 func (s *Session) takeLogSlices(maxCount int) []logSlice {
 	var logSlices []logSlice
 	remainingCount := uint32(maxMessageRecordCount)
-	for len(s.batchQueue) > 0 && len(logSlices) < maxCount && remainingCount > 0 {
-		next := popFirst(&s.batchQueue)
+	for s.batchQueue.Len() > 0 && len(logSlices) < maxCount && remainingCount > 0 {
+		next := s.batchQueue.Pop()
 		if next.trace.removed.Load() {
 			s.agent.yield()
 			continue

@@ -44,7 +44,7 @@ func (a *Agent) publishStatus(t *trace) {
 func (s *subscription) queueStatus() {
 	if !s.statusQueued {
 		s.statusQueued = true
-		s.session.statusQueue = append(s.session.statusQueue, s)
+		s.session.statusQueue.Push(s, s.trace.isBatch)
 		s.session.agent.deferCall(s.session.notify)
 	}
 }
@@ -60,7 +60,7 @@ func (s *subscription) reports(leave *event) bool {
 func (s *subscription) queueBatch() {
 	if !s.batchQueued {
 		s.batchQueued = true
-		s.session.batchQueue = append(s.session.batchQueue, s)
+		s.session.batchQueue.Push(s, s.trace.isBatch)
 		s.session.agent.deferCall(s.session.notify)
 	}
 }

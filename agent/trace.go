@@ -30,6 +30,8 @@ type trace struct {
 	expiryTimer Timer
 	// hasLease is set once a collector has subscribed.
 	hasLease bool
+	// isBatch is Subscribe.is_batch.
+	isBatch bool
 	// removed is written with the mutex held. Visit.Epoch reads it without.
 	removed atomic.Bool
 

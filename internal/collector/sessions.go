@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/curiocloud/hoptrace/internal/collector/engine"
 	"github.com/curiocloud/hoptrace/internal/security/pki"
@@ -181,7 +182,10 @@ func (c *Collector) runSession(ctx context.Context, address string, isConfigured
 }
 
 func (c *Collector) buildStatusReport() *pb.CollectorReport {
-	return &pb.CollectorReport{Status: &pb.CollectorStatus{Address: c.config.Address, RunningTraceCount: uint64(c.engine.CountRunningTraces())}}
+	queuedCount, queueAge := c.engine.MeasureQueue()
+	return &pb.CollectorReport{Status: &pb.CollectorStatus{
+		Address: c.config.Address, RunningTraceCount: uint64(c.engine.CountRunningTraces()), QueuedTraceCount: uint64(queuedCount), QueueAge: durationpb.New(queueAge),
+	}}
 }
 
 // sessionTransport implements engine.Transport. Its queue holds at most one commit for each trace.

@@ -4,8 +4,11 @@ import (
 	"net/http"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"github.com/curiocloud/hoptrace/internal/controller"
 	"github.com/curiocloud/hoptrace/internal/input/requesttext"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 func (s *testServer) withClass(name, class string) *testServer {
@@ -31,5 +34,27 @@ func TestClassIsStoredWithTheTrace(t *testing.T) {
 		if requesttext.NewRerun(stored.GetRequest()).GetIsBatch() {
 			t.Errorf("%+v: a rerun inherits the class batch", test)
 		}
+	}
+}
+
+func TestBatchFloodLeavesSlotsForLightTenantsAndEngineers(t *testing.T) {
+	t.Parallel()
+	limits := controller.DefaultLimits()
+	limits.MaxRunningTraces = 40
+	server := startWithInventory(t, controller.Config{Limits: limits})
+	fill := func(class string, request *pb.TraceRequest) (admittedCount int) {
+		for caller := server.withClass("shared", class); ; admittedCount++ {
+			if _, err := caller.createTrace(t.Context(), request, ""); err != nil {
+				requireError(t, err, connect.CodeResourceExhausted, "running traces")
+				return admittedCount
+			}
+		}
+	}
+	heavyCount := fill("batch", newValidRequest())
+	lightCount := fill("batch", newRequest("vm-3", "10.0.2.9", "10.0.1.5"))
+	interactiveCount := fill("interactive", newValidRequest())
+	if heavyCount != 26 || lightCount < 5 || interactiveCount < 4 {
+		t.Errorf("admitted %d batch traces of the heavy tenant, %d of a light one and %d interactive ones; expected 26, 5 or more and 4 or more",
+			heavyCount, lightCount, interactiveCount)
 	}
 }

@@ -62,6 +62,7 @@ type Controller struct {
 	// importSlot admits one import at a time, because each is held in memory.
 	importSlot  chan struct{}
 	submissions submissionLimiter
+	tenantLoad  tenantLoad
 	retries     retrySchedule
 	// streams limits the calls of WatchTrace, and waits those of GetTrace that wait.
 	streams, waits *waiterLimiter

@@ -16,11 +16,6 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-const (
-	admissionRetryDelay  = 2 * time.Second
-	submissionRetryDelay = time.Second
-)
-
 // CreateTrace returns after the trace is durable. It needs the tracer role.
 func (c *Controller) CreateTrace(ctx context.Context, request *connect.Request[pb.CreateTraceRequest]) (*connect.Response[pb.CreateTraceResponse], error) {
 	if err := c.requireAuditedRole(ctx, auth.RoleTracer, "a new trace"); err != nil {
@@ -84,10 +79,6 @@ func parseIdempotency(submitter string, request *pb.CreateTraceRequest) (store.I
 	return idempotency, err
 }
 
-func (c *Controller) refuseSubmission(caller auth.Identity, cause error, minRetryDelay time.Duration) error {
-	return newOverloadError(cause, c.retries.scheduleRetry(time.Now(), caller.Name, minRetryDelay))
-}
-
 // submitTrace returns a *connect.Error if it refuses the request.
 func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idempotency store.Idempotency, sent *pb.TraceRequest) (_ *pb.Trace, isCreated bool, _ error) {
 	limits := c.config.Limits
@@ -96,20 +87,11 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 		return nil, false, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	request.IsBatch = request.GetIsBatch() || caller.Class == auth.ClassBatch
-	if err := c.store.CheckQuota(0); err != nil {
-		return nil, false, c.refuseSubmission(caller, err, quotaRetryDelay)
+	from, startTime := submitter{caller.Name, request.GetIsBatch()}, time.Now()
+	if err := c.beginSubmission(from); err != nil {
+		return nil, false, err
 	}
-	if err := c.archive.CheckSpace(); err != nil {
-		return nil, false, newOverloadError(err, diskRetryDelay)
-	}
-	admissionLimits := store.AdmissionLimits{TotalCount: limits.MaxRunningTraces, TenantCount: limits.MaxRunningTracesPerTenant}
-	if err := c.running.CheckTotal(caller.Name, admissionLimits); err != nil {
-		return nil, false, c.refuseSubmission(caller, err, admissionRetryDelay)
-	}
-	if err := c.submissions.acquire(caller.Name); err != nil {
-		return nil, false, c.refuseSubmission(caller, err, submissionRetryDelay)
-	}
-	defer func(startTime time.Time) { c.submissions.release(caller.Name, time.Since(startTime)) }(time.Now())
+	defer c.submissions.release(from)
 	resolve := func(readInventory func(context.Context) (*store.Inventory, error)) (store.NewTrace, error) {
 		current, err := readInventory(ctx)
 		if err != nil {
@@ -126,6 +108,11 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	if err != nil {
 		return nil, false, err
 	}
+	admissionLimits, err := c.admitTenant(from, submission.Tenant)
+	if err != nil {
+		return nil, false, err
+	}
+	defer func() { c.submissions.endWrite(from, time.Since(startTime)) }()
 	reserved, err := c.store.ReserveTag(ctx)
 	if err != nil {
 		return nil, false, err
@@ -138,15 +125,15 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	submitTime := now.Add(-time.Since(reserved.Time)).Truncate(time.Microsecond)
 	err = c.running.Admit(ctx, reserved.Tag, store.TraceOwner{Tenant: submission.Tenant, Submitter: caller.Name}, admissionLimits)
 	if _, atLimit := errors.AsType[*store.AdmissionError](err); atLimit {
-		return nil, false, c.refuseSubmission(caller, err, admissionRetryDelay)
+		return nil, false, c.refuseSubmission(from, err, admissionRetryDelay)
 	}
 	if err != nil {
 		return nil, false, err
 	}
 	// The first check did not count the submissions that have waited together with this one, as after an outage.
-	if err := c.store.CheckQuota(0); err != nil {
+	if err := c.checkQuota(from); err != nil {
 		c.running.Withdraw(reserved.Tag)
-		return nil, false, c.refuseSubmission(caller, err, quotaRetryDelay)
+		return nil, false, err
 	}
 	submission.Submitter, submission.Idempotency, submission.Plan.SubmitTime = caller.Name, idempotency, timestamppb.New(submitTime)
 	trace, created, err := c.archive.CreateTrace(ctx, reserved, submission)

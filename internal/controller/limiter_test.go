@@ -1,14 +1,28 @@
 package controller
 
-import "testing"
+import (
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+)
+
+// fillLimiter returns the number of submissions that from gets at now.
+func fillLimiter(limiter *submissionLimiter, now time.Time, from submitter, isHeavyTenant bool) (admittedCount int) {
+	for ; limiter.acquire(now, from) == nil; admittedCount++ {
+		if limiter.beginWrite(from, isHeavyTenant) != nil {
+			limiter.release(from)
+			break
+		}
+	}
+	return admittedCount
+}
 
 func TestSubmissionLimitFollowsLatency(t *testing.T) {
-	limiter := submissionLimiter{limit: maxSubmissionCount}
+	limiter, from := submissionLimiter{limit: maxSubmissionCount}, submitter{name: "caller"}
 	var admittedCount int
 	for roundIndex := range 60 {
-		for admittedCount = 0; limiter.acquire("caller") == nil; {
-			admittedCount++
-		}
+		admittedCount = fillLimiter(&limiter, time.Now(), from, true)
 		if roundIndex == 10 && admittedCount != minSubmissionCount {
 			t.Errorf("a slow store got %d submissions at once, expected %d", admittedCount, minSubmissionCount)
 		}
@@ -17,7 +31,8 @@ func TestSubmissionLimitFollowsLatency(t *testing.T) {
 			latency *= 2
 		}
 		for range admittedCount {
-			limiter.release("caller", latency)
+			limiter.release(from)
+			limiter.endWrite(from, latency)
 		}
 	}
 	if admittedCount != maxSubmissionCount {
@@ -26,17 +41,58 @@ func TestSubmissionLimitFollowsLatency(t *testing.T) {
 }
 
 func TestFloodOfSubmissionsDoesNotRefuseAnotherCaller(t *testing.T) {
-	limiter := submissionLimiter{limit: maxSubmissionCount}
 	for _, test := range []struct {
-		caller        string
+		isFloodBatch  bool
+		other         submitter
 		expectedCount int
-	}{{"flood", maxSubmissionCount}, {"other", lightCallerCount}} {
-		admittedCount := 0
-		for limiter.acquire(test.caller) == nil {
-			admittedCount++
+	}{
+		{false, submitter{name: "other"}, lightCallerCount},
+		{true, submitter{name: "other"}, maxSubmissionCount},
+		{true, submitter{name: "flood"}, maxSubmissionCount},
+		{true, submitter{name: "other", isBatch: true}, 0},
+	} {
+		limiter := submissionLimiter{limit: maxSubmissionCount}
+		if count := fillLimiter(&limiter, time.Now(), submitter{"flood", test.isFloodBatch}, false); count != maxBurstCount {
+			t.Errorf("%+v: the flood got %d submissions at once, expected %d", test, count, maxBurstCount)
 		}
-		if admittedCount != test.expectedCount {
-			t.Errorf("caller %s got %d submissions at once, expected %d", test.caller, admittedCount, test.expectedCount)
+		if count := fillLimiter(&limiter, time.Now(), test.other, true); count != test.expectedCount {
+			t.Errorf("%+v: the other caller got %d submissions at once", test, count)
 		}
+	}
+}
+
+func TestLastingOverloadHasOneBurst(t *testing.T) {
+	limiter, from, startTime := submissionLimiter{limit: minSubmissionCount}, submitter{"flood", true}, time.Now()
+	for _, step := range []struct{ second, expectedCount int }{
+		{0, maxBurstCount}, {3, maxBurstCount}, {5, lightTenantFactor * minSubmissionCount}, {14, lightTenantFactor * minSubmissionCount}, {25, maxBurstCount},
+	} {
+		count := fillLimiter(&limiter, startTime.Add(time.Duration(step.second)*time.Second), from, false)
+		if count != step.expectedCount {
+			t.Errorf("second %d: %d submissions at once, expected %d", step.second, count, step.expectedCount)
+		}
+		for range count {
+			limiter.release(from)
+		}
+	}
+}
+
+func TestTenantBelowOnePercentIsNeverHeavy(t *testing.T) {
+	const seed, submissionCount = 1, 200000
+	random, now := rand.New(rand.NewPCG(seed, seed)), time.Now()
+	var load tenantLoad
+	missedCount := 0
+	for range submissionCount {
+		now = now.Add(time.Millisecond)
+		// Fifty tenants have 0.95% each, and one has the rest.
+		index := min(50, int(random.Float64()/0.0095))
+		switch isHeavy := load.addSubmission(now, strconv.Itoa(index)); {
+		case isHeavy && index < 50:
+			t.Fatalf("seed %d: tenant %d is heavy, expected light", seed, index)
+		case !isHeavy && index == 50:
+			missedCount++
+		}
+	}
+	if missedCount > 10 {
+		t.Errorf("seed %d: the heavy tenant was light for %d submissions, expected at most 10", seed, missedCount)
 	}
 }

@@ -28,7 +28,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		MaxPacketCap: 1000, MaxMarksPerSecond: 1000, MaxWindow: time.Hour, MaxDeadline: 65 * time.Minute,
 		TransitBound: time.Second, AttachmentPeriod: 10 * time.Minute,
-		MaxRunningTraces: 20000, MaxRunningTracesPerTenant: 5000,
+		MaxRunningTraces: 100000, MaxRunningTracesPerTenant: 5000,
 	}
 }
 

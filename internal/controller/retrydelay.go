@@ -21,13 +21,13 @@ type retrySchedule struct {
 	secondStart               time.Time
 	acceptedCount, acceptRate int
 	// retryTimes has, by caller, when the latest of its refused submissions is due.
-	retryTimes map[string]time.Time
+	retryTimes map[submitter]time.Time
 }
 
 func (s *retrySchedule) advanceLocked(now time.Time) {
 	if elapsed := now.Sub(s.secondStart); elapsed >= time.Second {
 		s.secondStart, s.acceptedCount, s.acceptRate = now, 0, int(float64(s.acceptedCount)/elapsed.Seconds())
-		maps.DeleteFunc(s.retryTimes, func(_ string, retryTime time.Time) bool { return retryTime.Before(now) })
+		maps.DeleteFunc(s.retryTimes, func(_ submitter, retryTime time.Time) bool { return retryTime.Before(now) })
 	}
 }
 
@@ -39,11 +39,11 @@ func (s *retrySchedule) noteAcceptance(now time.Time) {
 }
 
 // scheduleRetry returns the whole seconds, from minDelay to maxRetryDelay, after which caller may repeat a submission.
-func (s *retrySchedule) scheduleRetry(now time.Time, caller string, minDelay time.Duration) time.Duration {
+func (s *retrySchedule) scheduleRetry(now time.Time, caller submitter, minDelay time.Duration) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.advanceLocked(now); s.retryTimes == nil {
-		s.retryTimes = map[string]time.Time{}
+		s.retryTimes = map[submitter]time.Time{}
 	}
 	delay := min(max(s.retryTimes[caller].Sub(now), 0)+time.Second/time.Duration(max(s.acceptRate, minRetryRate)), maxRetryDelay)
 	s.retryTimes[caller] = now.Add(delay)

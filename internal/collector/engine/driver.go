@@ -22,6 +22,8 @@ type driver struct {
 	engine *Engine
 	trace  *assignedTrace
 	tag    mark.Tag
+	// isBatch is the class of the trace.
+	isBatch bool
 
 	tracer *tracer.Tracer // nil once the driver has stopped.
 	// events and progressHandlers wait for advance, whose actions wait for performActions.
@@ -60,7 +62,7 @@ type timedEvent struct {
 func startDriver(e *Engine, trace *assignedTrace) *driver {
 	grants := grantRelay{}
 	d := &driver{
-		engine: e, trace: trace, tag: mark.Tag(trace.plan.GetTag()), grants: grants,
+		engine: e, trace: trace, tag: mark.Tag(trace.plan.GetTag()), isBatch: trace.plan.GetIsBatch(), grants: grants,
 		tracer: tracer.New(e.config.Now(), tracer.Config{
 			Plan: trace.plan, State: trace.state, Version: trace.version, DriverID: e.config.NewID() | 1, SubmitTime: trace.submitTime,
 			IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, GetAllowance: e.getAllowance, GetOutage: e.GetOutage,
@@ -76,7 +78,7 @@ func startDriver(e *Engine, trace *assignedTrace) *driver {
 	return d
 }
 
-func (d *driver) wake() { d.engine.loop.changedDrivers.add(d) }
+func (d *driver) wake() { d.engine.loop.getDriverWork(d).changed.add(d) }
 
 func (d *driver) queueEvent(queued event) {
 	if d.tracer != nil {
@@ -168,12 +170,16 @@ func (d *driver) stop() {
 }
 
 func (d *driver) setRunning(isRunning bool) {
-	if isRunning && !d.isRunning {
-		d.engine.runningCount.Add(1)
-	} else if !isRunning && d.isRunning {
-		d.engine.runningCount.Add(-1)
+	if isRunning == d.isRunning {
+		return
 	}
-	d.isRunning = isRunning
+	change := -1
+	if d.isRunning = isRunning; isRunning {
+		change = 1
+	}
+	if d.engine.runningCount.Add(int64(change)); !d.isBatch {
+		d.engine.interactiveCount += change
+	}
 }
 
 // handleState takes a later stored state, or nil if the trace is no longer active. Either answers the pending commit.

@@ -8,7 +8,6 @@ package engine
 import (
 	"cmp"
 	"log/slog"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -48,10 +47,12 @@ type Config struct {
 
 // Engine drives the traces that are assigned to one collector. It holds no durable state.
 type Engine struct {
-	config       Config
-	metrics      *metrics
-	runningCount atomic.Int64
-	loop         eventLoop
+	config  Config
+	metrics *metrics
+	// runningCount counts the driven traces without a verdict, and interactiveCount those of them that are interactive.
+	runningCount     atomic.Int64
+	interactiveCount int
+	loop             eventLoop
 
 	controllers  controllers
 	directory    *pb.AgentDirectory
@@ -70,7 +71,7 @@ func New(config Config) *Engine {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{config: config, traces: map[mark.Tag]*assignedTrace{}, links: map[string]*link{}}
 	e.metrics = newMetrics(config.Registerer, &e.runningCount, &e.startQueue.waitingCount)
-	e.startQueue.limit = math.MaxInt
+	e.startQueue.limit = minIdleLimit
 	e.admission.budget = cmp.Or(config.RecordBudget, defaultRecordBudget)
 	e.reachability = newReachability(e)
 	e.controllers.switchTime = never
@@ -90,7 +91,7 @@ func (e *Engine) GetWakeTime() time.Duration {
 
 // IsIdle reports whether no timer of e is urgent, because it drives no trace and has no link.
 func (e *Engine) IsIdle() bool {
-	return e.driverCount == 0 && len(e.startQueue.waiting) == 0 && len(e.links) == 0
+	return e.driverCount == 0 && e.startQueue.waiting.Len() == 0 && len(e.links) == 0
 }
 
 // RunIteration reads the readable links, advances each tracer once for all its events, and sends one message to each
@@ -110,14 +111,21 @@ func (e *Engine) RunIteration(hasMoreInput bool) (hasMoreWork bool) {
 		l.dispatchReports()
 	})
 	e.admission.admitTraces((*driver).admit)
-	loop.changedDrivers.moveTo(&loop.loadedDrivers, func(d *driver) bool { return d.batchBytes > 0 })
-	loop.changedDrivers.process(now, e.advanceDriver, e.finishDriver)
-	loop.loadedDrivers.processFor(now, loop.computeBatchTimeSlice(now()-startTime, hasMoreInput), e.advanceDriver, e.finishDriver)
+	e.advanceDrivers(&loop.interactiveWork, startTime, tracer.Never, hasMoreInput)
+	e.advanceDrivers(&loop.batchClassWork, startTime, max(now()-startTime, minYieldingTimeSlice), hasMoreInput)
 	e.controllers.flush()
 	loop.changedLinks.process(now, (*link).sendRequests, (*link).updateState)
-	hasMoreWork = hasMoreInput || loop.batchBytes > 0
+	hasMoreWork = hasMoreInput || loop.batchBytes > 0 || len(loop.batchClassWork.changed.items) > 0
 	e.startQueue.hasCaughtUp = e.startQueue.hasCaughtUp || !hasMoreWork
 	return hasMoreWork
+}
+
+// advanceDrivers advances the drivers of work that have no batches for timeSlice, and then the others. The iteration began at startTime.
+func (e *Engine) advanceDrivers(work *driverWork, startTime, timeSlice time.Duration, hasMoreInput bool) {
+	now := e.config.Now
+	work.changed.moveTo(&work.loaded, func(d *driver) bool { return d.batchBytes > 0 })
+	work.changed.processFor(now, timeSlice, e.advanceDriver, e.finishDriver)
+	work.loaded.processFor(now, e.loop.computeBatchTimeSlice(now()-startTime, hasMoreInput), e.advanceDriver, e.finishDriver)
 }
 
 // RequestProgress calls handle once, in this or a later iteration and on any goroutine. Its argument is nil if e does not

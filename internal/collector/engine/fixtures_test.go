@@ -48,7 +48,8 @@ func (a *testAgent) Receive() (input Input, err error) {
 		input.Messages, input.ByteCount = append(input.Messages, Reports{}), input.ByteCount+1
 	}
 	for len(a.statuses) > 0 && a.world.now >= time.Duration(a.statuses[0].GetRequestTime())+a.statusDelay {
-		input.Messages, input.ByteCount = append(input.Messages, Reports{Statuses: []*pb.HopStatus{popFirst(&a.statuses)}}), input.ByteCount+1
+		input.Messages, input.ByteCount = append(input.Messages, Reports{Statuses: a.statuses[:1]}), input.ByteCount+1
+		a.statuses = a.statuses[1:]
 	}
 	return input, nil
 }
@@ -155,15 +156,22 @@ func newAssignment(version int64, state *pb.TraceState, submitTime time.Duration
 }
 
 func newTaggedAssignment(tag uint64, version int64, state *pb.TraceState, submitTime time.Duration) *pb.Assignment {
-	plan, _ := proto.Marshal(&pb.TracePlan{
+	return newChangedAssignment(tag, version, state, submitTime, func(*pb.TracePlan) {})
+}
+
+// newChangedAssignment is newTaggedAssignment with a plan that change has modified.
+func newChangedAssignment(tag uint64, version int64, state *pb.TraceState, submitTime time.Duration, change func(*pb.TracePlan)) *pb.Assignment {
+	plan := &pb.TracePlan{
 		Tag: tag, PacketCap: 300, MarksPerSecond: 10,
 		Window: durationpb.New(30 * time.Second), Deadline: durationpb.New(5 * time.Minute), TransitBound: durationpb.New(time.Second), AttachmentPeriod: durationpb.New(time.Minute),
 		Origins: []*pb.Origin{{
 			Direction: pb.Direction_forward, SwitchId: "host-1", Port: "p",
 			Selector: &pb.Flow{Protocol: "udp", SourceAddress: "10.0.0.1", DestinationAddress: "10.0.0.2"},
 		}},
-	})
-	return &pb.Assignment{Tag: tag, Version: version, State: state, Plan: plan, SubmitTime: int64(submitTime + controllerOffset)}
+	}
+	change(plan)
+	encoded, _ := proto.Marshal(plan)
+	return &pb.Assignment{Tag: tag, Version: version, State: state, Plan: encoded, SubmitTime: int64(submitTime + controllerOffset)}
 }
 
 func (c *testController) assign(version int64, state *pb.TraceState) {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
+	"github.com/curiocloud/hoptrace/internal/util/classqueue"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -93,8 +94,9 @@ type link struct {
 	isDialing  bool
 	// A dial that began at dialTime counts as a failure at dialDeadline, and again after each DialTimeout.
 	dialTime, dialDeadline time.Duration
-	queue                  []*pb.CollectorMessage
-	input                  Input
+	// queue has the requests of interactive traces first, because the agent handles those of a message in order.
+	queue classqueue.Queue[pb.CollectorMessage]
+	input Input
 	// failure is an error of the connection that the drivers have not been told yet.
 	failure     error
 	isRecurring bool
@@ -180,7 +182,7 @@ func (e *Engine) getBacklogTime(switchID string) time.Duration {
 // enqueue takes ownership of message. The reports for d's trace go to d until it leaves.
 func (l *link) enqueue(d *driver, message *pb.CollectorMessage) {
 	l.drivers[d.tag], l.requesterTags[d.tag] = d, true
-	l.queue = append(l.queue, message)
+	l.queue.Push(message, d.isBatch)
 	l.engine.loop.changedLinks.add(l)
 }
 
@@ -257,7 +259,7 @@ func (l *link) sendRequests() {
 	now := l.engine.config.Now()
 	l.queueKeepalive(now)
 	l.failure = l.connection.Flush()
-	for l.failure == nil && len(l.queue) > 0 && !l.connection.HasOutput() {
+	for l.failure == nil && l.queue.Len() > 0 && !l.connection.HasOutput() {
 		message := l.mergeRequests()
 		message.ConnectionAge = new(int64(now - l.dialTime))
 		if l.writeDeadline = now + writeTimeout; len(message.GetSubscribes())+len(message.GetReleases()) > 0 {
@@ -277,7 +279,8 @@ func (l *link) queueKeepalive(now time.Duration) {
 	}
 	l.keepaliveTime = now + keepaliveTimeout
 	if l.answerDeadline == tracer.Never && len(l.listWaitingTags()) > 0 {
-		l.queue, l.keepaliveTime = append(l.queue, newProbe()), now+keepaliveRetryDelay
+		l.queue.Push(newProbe(), false)
+		l.keepaliveTime = now + keepaliveRetryDelay
 	}
 }
 
@@ -294,15 +297,14 @@ func (l *link) resetAttempt() {
 
 // mergeRequests removes the start of the queue, and returns it as one message.
 func (l *link) mergeRequests() *pb.CollectorMessage {
-	merged, count := l.queue[0], 1
-	for size := 0; count < len(l.queue) && size < maxMergedSize; count++ {
-		next := l.queue[count]
+	merged := l.queue.Pop()
+	for size := 0; l.queue.Len() > 0 && size < maxMergedSize; {
+		next := l.queue.Pop()
 		size += proto.Size(next)
 		merged.Subscribes = append(merged.Subscribes, next.GetSubscribes()...)
 		merged.Fetches = append(merged.Fetches, next.GetFetches()...)
 		merged.Releases = append(merged.Releases, next.GetReleases()...)
 	}
-	l.queue = slices.Delete(l.queue, 0, count)
 	return merged
 }
 
@@ -335,7 +337,7 @@ func (l *link) reportFailure() {
 		l.answerTimeout, l.roundTrip.duration = minAnswerTimeout, 0
 	}
 	l.resetAttempt()
-	l.failure, l.queue, l.isArmedAhead, l.redialTime = nil, nil, false, l.engine.config.Now()+redialDelay
+	l.failure, l.queue, l.isArmedAhead, l.redialTime = nil, classqueue.Queue[pb.CollectorMessage]{}, false, l.engine.config.Now()+redialDelay
 }
 
 // updateState reports a failure, dials, removes the link if it is idle, and sets its timer.
@@ -349,7 +351,7 @@ func (l *link) updateState() {
 		l.failure, l.attemptTime, l.dialDeadline = errNoHandshake, l.dialTime, now+DialTimeout
 	}
 	l.reportFailure()
-	wakeTime, needsDial := l.answerDeadline, l.connection == nil && len(l.queue) > 0
+	wakeTime, needsDial := l.answerDeadline, l.connection == nil && l.queue.Len() > 0
 	if l.connection != nil && len(l.drivers) > 0 {
 		wakeTime = min(wakeTime, l.keepaliveTime)
 	}
@@ -363,7 +365,7 @@ func (l *link) updateState() {
 	case needsDial:
 		l.startDial()
 		wakeTime = l.dialDeadline
-	case len(l.drivers) > 0 || len(l.queue) > 0:
+	case len(l.drivers) > 0 || l.queue.Len() > 0:
 	case now < l.idleDeadline:
 		wakeTime = min(wakeTime, l.idleDeadline)
 	default:

@@ -20,6 +20,9 @@ const (
 	// come from batches: an overloaded collector that prefers other work finishes ever fewer traces. Beyond longBatchTimeSlice
 	// that falls to a quarter, so that a drain delays no new trace. If no input is left, they get at least batchTimeSlice.
 	batchTimeSlice, longBatchTimeSlice = 25 * time.Millisecond, 250 * time.Millisecond
+	// An iteration advances the drivers of class batch that have no records for as long as its earlier work took, and at least
+	// for minYieldingTimeSlice. A flood of them therefore does not lengthen the iterations that an interactive trace waits for.
+	minYieldingTimeSlice = 10 * time.Millisecond
 	// An iteration advances all drivers if their batches exceed maxWaitingBatchBytes.
 	maxWaitingBatchBytes = 128 << 20
 )
@@ -32,9 +35,22 @@ var maxProcessorCount = runtime.GOMAXPROCS(0)
 type eventLoop struct {
 	timers                      timequeue.Queue[*timer]
 	readableLinks, changedLinks workList[*link]
-	// A changed driver with batches to decode moves to loadedDrivers, for which no other driver waits. The batches have batchBytes in all.
-	changedDrivers, loadedDrivers workList[*driver]
-	batchBytes                    int
+	// interactiveWork and batchClassWork have the drivers of each class, whose batches of records have batchBytes in all.
+	interactiveWork, batchClassWork driverWork
+	batchBytes                      int
+}
+
+// driverWork is the drivers of one class that wait to be advanced. A changed driver with batches to decode moves to loaded,
+// for which no other driver waits.
+type driverWork struct{ changed, loaded workList[*driver] }
+
+func (w *driverWork) countDrivers() int { return len(w.changed.items) + len(w.loaded.items) }
+
+func (l *eventLoop) getDriverWork(d *driver) *driverWork {
+	if d.isBatch {
+		return &l.batchClassWork
+	}
+	return &l.interactiveWork
 }
 
 // computeBatchTimeSlice returns for how long an iteration advances drivers with batches, after otherDuration of other work.
@@ -50,7 +66,7 @@ func (l *eventLoop) computeBatchTimeSlice(otherDuration time.Duration, hasMoreIn
 }
 
 func (l *eventLoop) hasWork() bool {
-	return len(l.readableLinks.items)+len(l.changedLinks.items)+len(l.changedDrivers.items)+len(l.loadedDrivers.items) > 0
+	return len(l.readableLinks.items)+len(l.changedLinks.items)+l.interactiveWork.countDrivers()+l.batchClassWork.countDrivers() > 0
 }
 
 // timer calls expire in the first iteration at or after dueTime. Postponing it adds no entry to the queue.

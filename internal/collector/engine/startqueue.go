@@ -1,11 +1,11 @@
 package engine
 
 import (
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/util/classqueue"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -17,24 +17,31 @@ const (
 	maxQueueingDelay    = 300 * time.Millisecond
 	baselinePeriodCount = 30
 	// From minCongestedCount congested periods in a row, each lowers the limit by one in limitDivisor running traces, down to
-	// minRunningLimit. Each other period raises it as much, and removes it if no trace waits.
+	// minRunningLimit. Each other period in which traces wait raises it as much, or doubles it if there has been no congestion
+	// since the queue was empty. With an empty queue it is twice the running traces, and at least minIdleLimit, so that a
+	// collector that starts or takes over finds its capacity before it has started a whole backlog.
 	minCongestedCount = 2
 	limitDivisor      = 20
 	minRunningLimit   = 64
+	minIdleLimit      = 2048
 	// A trace starts at the latest when its window and startMargin remain until its deadline.
 	startMargin = time.Minute
 )
 
 // startQueue holds new traces back while the collector or its switches are overloaded.
 type startQueue struct {
-	// limit is the number of running traces from which new ones wait.
+	// limit is the number of running traces from which new ones wait. Batch traces do not count against interactive ones.
 	limit int
-	// waiting is in the order of assignment. An entry is outdated unless its isQueued is set.
-	waiting      []*assignedTrace
+	// waiting is in the order of assignment within each class. An entry is outdated unless its isQueued is set.
+	waiting      classqueue.Queue[assignedTrace]
 	waitingCount atomic.Int64
+	// firstQueueTime is the queueTime of the trace that starts next.
+	firstQueueTime atomic.Int64
 
 	recentRoundTrips []time.Duration
 	congestedCount   int
+	// hasFoundCapacity is set from a congestion until the queue is empty.
+	hasFoundCapacity bool
 	// hasCaughtUp is set if an iteration of this period has left no work.
 	hasCaughtUp bool
 }
@@ -51,13 +58,31 @@ func (q *startQueue) endPeriod(roundTrip time.Duration, runningCount int) {
 	case isCongested:
 		q.congestedCount++
 		if q.congestedCount >= minCongestedCount {
-			q.limit = max(minRunningLimit, min(q.limit, runningCount-runningCount/limitDivisor))
+			q.limit, q.hasFoundCapacity = max(minRunningLimit, min(q.limit, runningCount-runningCount/limitDivisor)), true
 		}
-	case q.waitingCount.Load() > 0:
+	case q.waitingCount.Load() == 0:
+		q.congestedCount, q.limit, q.hasFoundCapacity = 0, max(minIdleLimit, 2*runningCount), false
+	case q.hasFoundCapacity:
 		q.congestedCount, q.limit = 0, q.limit+q.limit/limitDivisor
 	default:
-		q.congestedCount, q.limit = 0, math.MaxInt
+		q.congestedCount, q.limit = 0, max(q.limit, 2*runningCount)
 	}
+}
+
+// MeasureQueue returns the number of queued traces, and for how long the next to start has waited. It is safe for concurrent use.
+func (e *Engine) MeasureQueue() (queuedCount int, age time.Duration) {
+	if queuedCount = int(e.startQueue.waitingCount.Load()); queuedCount == 0 {
+		return 0, 0
+	}
+	return queuedCount, e.config.Now() - time.Duration(e.startQueue.firstQueueTime.Load())
+}
+
+// hasRoomFor reports whether the limit allows trace to start.
+func (e *Engine) hasRoomFor(trace *assignedTrace) bool {
+	if trace.plan.GetIsBatch() {
+		return e.CountRunningTraces() < e.startQueue.limit
+	}
+	return e.interactiveCount < e.startQueue.limit
 }
 
 // startTrace starts the driver of trace, which has none, or queues it.
@@ -65,14 +90,16 @@ func (e *Engine) startTrace(trace *assignedTrace) {
 	q, now, state := &e.startQueue, e.config.Now(), trace.state
 	latestTime := trace.submitTime + trace.plan.GetDeadline().AsDuration() - trace.plan.GetWindow().AsDuration() - startMargin
 	mayWait := now < latestTime && len(state.GetGrants()) == 0 && !state.GetDecided() && state.GetRequestedEnd() == pb.EndCause_end_cause_unspecified
-	isFull := q.waitingCount.Load() > 0 || e.CountRunningTraces() >= q.limit
-	switch {
-	case !mayWait || !isFull:
+	if !mayWait {
 		e.startQueuedTrace(trace)
-	case !trace.isQueued:
+		return
+	}
+	if !trace.isQueued {
 		trace.isQueued, trace.queueTime = true, now
-		q.waiting = append(q.waiting, trace)
+		q.waiting.Push(trace, trace.plan.GetIsBatch())
 		q.waitingCount.Add(1)
+	}
+	if e.startWaitingTraces(); trace.isQueued && trace.startTimer == nil {
 		trace.startTimer = newTimer(func() { e.startQueuedTrace(trace) })
 		e.loop.setTimer(trace.startTimer, latestTime)
 	}
@@ -80,7 +107,7 @@ func (e *Engine) startTrace(trace *assignedTrace) {
 
 // startQueuedTrace starts the driver of trace, whether it is queued or not. The wait is no outage: it leaves time for the whole sample.
 func (e *Engine) startQueuedTrace(trace *assignedTrace) {
-	if trace.isQueued {
+	if trace.startTimer != nil {
 		trace.servedPeriods = append(slices.Clip(trace.servedPeriods), &pb.Interval{Start: int64(trace.queueTime), End: int64(e.config.Now())})
 	}
 	e.startQueue.remove(trace)
@@ -89,18 +116,26 @@ func (e *Engine) startQueuedTrace(trace *assignedTrace) {
 
 // remove takes trace, which may be nil, out of q if it is queued.
 func (q *startQueue) remove(trace *assignedTrace) {
-	if trace != nil && trace.isQueued {
-		trace.isQueued = false
-		trace.startTimer.stop()
-		q.waitingCount.Add(-1)
+	if trace == nil || !trace.isQueued {
+		return
 	}
+	if trace.startTimer != nil {
+		trace.startTimer.stop()
+	}
+	trace.isQueued, trace.startTimer = false, nil
+	q.waitingCount.Add(-1)
 }
 
 // startWaitingTraces starts as many queued traces as the limit allows.
 func (e *Engine) startWaitingTraces() {
-	for q := &e.startQueue; len(q.waiting) > 0 && (!q.waiting[0].isQueued || e.CountRunningTraces() < q.limit); {
-		if trace := popFirst(&q.waiting); trace.isQueued {
-			e.startQueuedTrace(trace)
+	for q := &e.startQueue; q.waiting.Len() > 0; q.waiting.Pop() {
+		trace := q.waiting.Peek()
+		if !trace.isQueued {
+			continue
 		}
+		if q.firstQueueTime.Store(int64(trace.queueTime)); !e.hasRoomFor(trace) {
+			return
+		}
+		e.startQueuedTrace(trace)
 	}
 }

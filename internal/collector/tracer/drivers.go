@@ -13,10 +13,10 @@ func (t *Tracer) isOverdue(s *session, duration time.Duration) bool {
 }
 
 // needsSecondDriver reports whether a needed switch is or was unreachable for secondDriverDelay, and may be reachable
-// for another collector.
+// for another collector. A batch trace gets one only if it is known to be: beside a dead zone, a second driver doubles its cost.
 func (t *Tracer) needsSecondDriver() bool {
 	return t.state.GetNeedsSecondDriver() || len(t.listAddedDrivers()) > 0 ||
-		t.hasSession(func(s *session) bool { return !s.isDown && t.isOverdue(s, timing.secondDriverDelay) })
+		!t.plan.GetIsBatch() && t.hasSession(func(s *session) bool { return !s.isDown && t.isOverdue(s, timing.secondDriverDelay) })
 }
 
 // listAddedDrivers returns the stored added drivers, and a collector for each needed switch that none of them reaches. The

@@ -173,6 +173,7 @@ func (t *Tracer) buildSubscribe(s *session) *pb.Subscribe {
 		Tag: t.plan.GetTag(), DriverId: t.config.DriverID, RequestTime: int64(t.now), TraceAge: int64(t.computeTraceAge(t.now)),
 		Lease: int64(desired.leaseEnd - t.now + timing.leaseMargin), FlushInterval: int64(desired.flushInterval), Counters: s.counters,
 		ReportsDeliveries: t.plan.GetTraceReplies(), ReportsDepartures: desired.reportsDepartures, RecordLimit: desired.recordLimit,
+		IsBatch: t.plan.GetIsBatch(),
 	}
 	if t.phase != attaching {
 		request.FingerprintQueries = s.epoch.ListOpenQueries()

@@ -103,6 +103,7 @@ func (s *Service) settleClockLocked() bool {
 
 func (s *Service) updateCollectorsLocked() {
 	s.collectors = s.membership.ListCollectors()
+	s.backlog.Store(new(ownership.SumBacklog(s.collectors)))
 	if slices.EqualFunc(s.collectors, s.liveNames, func(collector *pb.CollectorStatus, name string) bool { return collector.GetName() == name }) {
 		return
 	}
@@ -152,6 +153,9 @@ func (s *Service) ListCollectors() []*pb.CollectorStatus {
 	defer s.mutex.Unlock()
 	return s.collectors
 }
+
+// GetBacklog returns the work of the live collectors, as of the latest heartbeat. It takes no lock.
+func (s *Service) GetBacklog() ownership.Backlog { return *s.backlog.Load() }
 
 // GetHeartbeatError returns why the latest heartbeat was not stored, or nil. ListCollectors is current only without an error.
 func (s *Service) GetHeartbeatError() error {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -60,6 +61,7 @@ type Service struct {
 	// clockSettled is closed once the cluster's time is known. No session is served before that.
 	clockSettled     chan struct{}
 	progressRequests chan struct{}
+	backlog          atomic.Pointer[ownership.Backlog]
 
 	mutex  sync.Mutex // Guards the fields below, and those of each session that say so.
 	traces map[mark.Tag]*activeTrace
@@ -98,6 +100,7 @@ func New(config Config) *Service {
 		traces: map[mark.Tag]*activeTrace{}, reportBudgets: map[string]*semaphore.Weighted{}, table: ownership.NewTable(nil),
 		health: ownership.NewSwitchHealth(cmp.Or(config.SwitchDownAfter, ownership.DefaultSwitchDownAfter)),
 	}
+	s.backlog.Store(&ownership.Backlog{})
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.membership, s.metrics = ownership.NewMembership(s.runID), newMetrics(s)
 	return s

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/curiocloud/hoptrace/internal/controller/ownership"
 	"github.com/curiocloud/hoptrace/internal/util/progressconn"
@@ -133,7 +134,7 @@ func (c *session) readReports(connection net.Conn, proposals chan<- *receivedRep
 		}
 		s.mutex.Lock()
 		if status := report.GetStatus(); status != nil {
-			c.status, c.unansweredCount = &pb.CollectorStatus{Name: c.name, Address: status.GetAddress(), RunningTraceCount: status.GetRunningTraceCount()}, 0
+			c.status, c.unansweredCount = copyStatus(c.name, status), 0
 		}
 		s.health.AddReport(s.now(), c.name, report.GetSwitches())
 		s.mutex.Unlock()
@@ -147,6 +148,15 @@ func (c *session) readReports(connection net.Conn, proposals chan<- *receivedRep
 			c.releaseBytes(report.byteCount)
 		}
 	}
+}
+
+// copyStatus returns the known fields of status, so that a collector cannot add others to the heartbeats.
+func copyStatus(name string, status *pb.CollectorStatus) *pb.CollectorStatus {
+	copied := &pb.CollectorStatus{Name: name, Address: status.GetAddress(), RunningTraceCount: status.GetRunningTraceCount(), QueuedTraceCount: status.GetQueuedTraceCount()}
+	if age := status.GetQueueAge().AsDuration(); age > 0 {
+		copied.QueueAge = durationpb.New(age)
+	}
+	return copied
 }
 
 func (c *session) wakeWriter() { signal(c.writerWake) }

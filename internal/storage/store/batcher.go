@@ -39,12 +39,23 @@ const (
 type priority int
 
 const (
-	// updatePriority is for grants and verdicts, and backgroundPriority for what follows a verdict.
+	// updatePriority is for grants and verdicts, and backgroundPriority for what follows a verdict. The writes of traces
+	// of class batch follow those of interactive ones.
 	updatePriority priority = iota
 	creationPriority
+	batchUpdatePriority
+	batchCreationPriority
 	backgroundPriority
 	priorityCount
 )
+
+// forClass returns p, which is updatePriority or creationPriority, for a write of the trace with plan.
+func (p priority) forClass(plan *pb.TracePlan) priority {
+	if plan.GetIsBatch() {
+		return p + batchUpdatePriority
+	}
+	return p
+}
 
 // guard is the condition of a creation that etcd checks, once for a batch.
 type guard struct {

@@ -90,6 +90,16 @@ func (r *RunningTraces) Count() int {
 	return len(r.traces)
 }
 
+// OwnedCounts are numbers of running traces: all, those of one tenant, and those of one submitter.
+type OwnedCounts struct{ TotalCount, TenantCount, SubmitterCount int }
+
+// CountOwned returns the counts for the tenant and for the submitter of owner.
+func (r *RunningTraces) CountOwned(owner TraceOwner) OwnedCounts {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return OwnedCounts{r.counts.total.count, r.counts.poolsByTenant[owner.Tenant].count, r.counts.total.countsBySubmitter[owner.Submitter]}
+}
+
 // CheckTotal returns the *AdmissionError that Admit would return at the limit for all tenants.
 func (r *RunningTraces) CheckTotal(submitter string, limits AdmissionLimits) error {
 	r.mutex.Lock()

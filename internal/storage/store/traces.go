@@ -64,7 +64,7 @@ func (s *Store) CreateTrace(ctx context.Context, reserved ReservedTag, submissio
 		Active:          &pb.StoredActiveTrace{Plan: []byte(layout.EncodeMessage(submission.Plan)), Tenant: submission.Tenant, Submitter: submission.Submitter},
 		IdempotencyHash: submission.Idempotency.keyHash, SubmissionId: submission.Idempotency.SubmissionID,
 	}
-	request, err := newWrite(&pb.StoredCommand{Content: &pb.StoredCommand_Creation{Creation: creation}}, creationPriority)
+	request, err := newWrite(&pb.StoredCommand{Content: &pb.StoredCommand_Creation{Creation: creation}}, creationPriority.forClass(submission.Plan))
 	if err != nil {
 		return nil, false, fmt.Errorf("create trace: %w", err)
 	}

@@ -178,8 +178,10 @@ type Subscribe struct {
 	// CommittedGrants, signed by a controller. It is left out once HopStatus.verified_grant_count covers the agent's grants.
 	CommittedGrants *SignedMessage `protobuf:"bytes,70,opt,name=committed_grants,json=committedGrants,proto3" json:"committed_grants,omitempty"`
 	// Adds claims, which last as long as the epoch. They are void unless claim_epoch is the hop's current epoch and it is armed.
-	Claims        []*Claim `protobuf:"bytes,130,rep,name=claims,proto3" json:"claims,omitempty"`
-	ClaimEpoch    uint64   `protobuf:"fixed64,131,opt,name=claim_epoch,json=claimEpoch,proto3" json:"claim_epoch,omitempty"`
+	Claims     []*Claim `protobuf:"bytes,130,rep,name=claims,proto3" json:"claims,omitempty"`
+	ClaimEpoch uint64   `protobuf:"fixed64,131,opt,name=claim_epoch,json=claimEpoch,proto3" json:"claim_epoch,omitempty"`
+	// The trace's statuses, records and marks yield to those of interactive traces.
+	IsBatch       bool `protobuf:"varint,160,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +340,13 @@ func (x *Subscribe) GetClaimEpoch() uint64 {
 		return x.ClaimEpoch
 	}
 	return 0
+}
+
+func (x *Subscribe) GetIsBatch() bool {
+	if x != nil {
+		return x.IsBatch
+	}
+	return false
 }
 
 // Sampler marks packets that enter the switch at port and match selector.
@@ -1845,7 +1854,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x0f_connection_age\"v\n" +
 	"\fAgentMessage\x122\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x16.hoptrace.v1.HopStatusR\bstatuses\x122\n" +
-	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\"\x9d\x06\n" +
+	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\"\xb9\x06\n" +
 	"\tSubscribe\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1b\n" +
 	"\tdriver_id\x18\x02 \x01(\x06R\bdriverId\x12!\n" +
@@ -1866,7 +1875,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x10committed_grants\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\x0fcommittedGrants\x12+\n" +
 	"\x06claims\x18\x82\x01 \x03(\v2\x12.hoptrace.v1.ClaimR\x06claims\x12 \n" +
 	"\vclaim_epoch\x18\x83\x01 \x01(\x06R\n" +
-	"claimEpochJ\x04\b(\x10)\"\xf6\x05\n" +
+	"claimEpoch\x12\x1a\n" +
+	"\bis_batch\x18\xa0\x01 \x01(\bR\aisBatchJ\x04\b(\x10)\"\xf6\x05\n" +
 	"\aSampler\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12\x12\n" +

@@ -2257,8 +2257,11 @@ type CollectorStatus struct {
 	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address           string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	RunningTraceCount uint64                 `protobuf:"varint,3,opt,name=running_trace_count,json=runningTraceCount,proto3" json:"running_trace_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The traces that wait for their start, and for how long the first of them has waited.
+	QueuedTraceCount uint64               `protobuf:"varint,160,opt,name=queued_trace_count,json=queuedTraceCount,proto3" json:"queued_trace_count,omitempty"`
+	QueueAge         *durationpb.Duration `protobuf:"bytes,161,opt,name=queue_age,json=queueAge,proto3" json:"queue_age,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CollectorStatus) Reset() {
@@ -2310,6 +2313,20 @@ func (x *CollectorStatus) GetRunningTraceCount() uint64 {
 		return x.RunningTraceCount
 	}
 	return 0
+}
+
+func (x *CollectorStatus) GetQueuedTraceCount() uint64 {
+	if x != nil {
+		return x.QueuedTraceCount
+	}
+	return 0
+}
+
+func (x *CollectorStatus) GetQueueAge() *durationpb.Duration {
+	if x != nil {
+		return x.QueueAge
+	}
+	return nil
 }
 
 var File_hoptrace_v1_api_proto protoreflect.FileDescriptor
@@ -2501,11 +2518,13 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
 	"\treachable\x18\x03 \x01(\bR\treachable\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\bR\x06leader\x12\x18\n" +
-	"\alearner\x18\x05 \x01(\bR\alearner\"o\n" +
+	"\alearner\x18\x05 \x01(\bR\alearner\"\xd7\x01\n" +
 	"\x0fCollectorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12.\n" +
-	"\x13running_trace_count\x18\x03 \x01(\x04R\x11runningTraceCount*O\n" +
+	"\x13running_trace_count\x18\x03 \x01(\x04R\x11runningTraceCount\x12-\n" +
+	"\x12queued_trace_count\x18\xa0\x01 \x01(\x04R\x10queuedTraceCount\x127\n" +
+	"\tqueue_age\x18\xa1\x01 \x01(\v2\x19.google.protobuf.DurationR\bqueueAge*O\n" +
 	"\n" +
 	"Directions\x12\x1a\n" +
 	"\x16directions_unspecified\x10\x00\x12\x13\n" +
@@ -2650,25 +2669,26 @@ var file_hoptrace_v1_api_proto_depIdxs = []int32{
 	29, // 44: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
 	29, // 45: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
 	25, // 46: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
-	8,  // 47: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
-	10, // 48: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
-	12, // 49: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
-	14, // 50: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
-	16, // 51: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
-	18, // 52: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
-	22, // 53: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
-	9,  // 54: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
-	11, // 55: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
-	13, // 56: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
-	15, // 57: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
-	17, // 58: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
-	19, // 59: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
-	23, // 60: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
-	54, // [54:61] is the sub-list for method output_type
-	47, // [47:54] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	29, // 47: hoptrace.v1.CollectorStatus.queue_age:type_name -> google.protobuf.Duration
+	8,  // 48: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
+	10, // 49: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
+	12, // 50: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
+	14, // 51: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
+	16, // 52: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
+	18, // 53: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
+	22, // 54: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
+	9,  // 55: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
+	11, // 56: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
+	13, // 57: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
+	15, // 58: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
+	17, // 59: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
+	19, // 60: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
+	23, // 61: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
+	55, // [55:62] is the sub-list for method output_type
+	48, // [48:55] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_api_proto_init() }

@@ -1,0 +1,65 @@
+package engine
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// assignBatchTraces is assignTraces for the class batch.
+func (c *testController) assignBatchTraces(firstTag, endTag uint64) {
+	for tag := firstTag; tag < endTag; tag++ {
+		c.send(&pb.ControllerMessage{Assignments: []*pb.Assignment{newChangedAssignment(tag, 1, nil, c.world.now, func(plan *pb.TracePlan) { plan.IsBatch = true })}})
+	}
+}
+
+func TestInteractiveTraceStartsAheadOfQueuedBatchTraces(t *testing.T) {
+	w := newTestWorld(t, "host-1")
+	controller := w.connectController()
+	controller.assignBatchTraces(1, 101)
+	w.isOverloaded = true
+	w.runFor(3 * fleetSamplePeriod)
+	controller.assignBatchTraces(101, 121)
+	w.runFor(time.Second)
+	controller.assignTraces(121, 131)
+	w.expectRunningCount(110)
+	if count, age := w.MeasureQueue(); count != 20 || age != time.Second || w.traces[121].driver == nil {
+		t.Errorf("%d traces are queued, the first for %s; expected the 20 batch traces, for 1 s", count, age)
+	}
+}
+
+func TestNewCollectorStartsABacklogGradually(t *testing.T) {
+	const backlogCount = 3 * minIdleLimit
+	for isOverloaded, expectedCount := range map[bool]int{true: minIdleLimit, false: backlogCount} {
+		w := newTestWorld(t, "host-1")
+		w.runFor(time.Millisecond)
+		w.connectController().assignTraces(1, backlogCount+1)
+		w.expectRunningCount(minIdleLimit)
+		w.isOverloaded, w.startQueue.hasCaughtUp = isOverloaded, false
+		w.runFor(3 * fleetSamplePeriod)
+		w.expectRunningCount(expectedCount)
+	}
+}
+
+func TestInteractiveTraceIsAdvancedAndSentBeforeAFlood(t *testing.T) {
+	const floodCount = 1000
+	w := newTestWorld(t, "host-1")
+	agent, controller := w.agents["host-1"], w.connectController()
+	agent.statusDelay = time.Hour
+	controller.assignTraces(floodCount+2, floodCount+3)
+	w.runFor(100 * time.Millisecond)
+	// Each advance of a tracer takes a millisecond, and is the only passing of time.
+	var elapsed atomic.Int64
+	w.config.NoteProgress = func() { elapsed.Add(int64(time.Millisecond)) }
+	w.config.Now = func() time.Duration { return w.now + time.Duration(elapsed.Load()) }
+	agent.statuses = nil
+	controller.assignBatchTraces(1, floodCount+1)
+	controller.assignTraces(floodCount+1, floodCount+2)
+	hasMoreWork := w.RunIteration(false)
+	if len(agent.statuses) == 0 || len(agent.statuses) > floodCount/2 || mark.Tag(agent.statuses[0].GetTag()) != floodCount+1 || !hasMoreWork {
+		t.Errorf("the first iteration sent %d requests, expected that of the interactive trace first and few others", len(agent.statuses))
+	}
+}
