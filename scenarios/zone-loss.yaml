@@ -33,7 +33,7 @@ clients:
     - {name: automation, class: batch}
 
 defaults:
-  traffic: {pattern: steady, packets_per_second: 12, sizes: [1450]}
+  traffic: {pattern: steady, packets_per_second: 12, sizes: [1450], thin_after: 6s}
 
 faults:
   - {kind: swap_ids, switch: all, role: nat}

@@ -77,8 +77,8 @@ func (r *Result) WriteSummary(writer io.Writer) error {
 			fmt.Fprintf(&text, "  %s\n", line)
 		}
 	} else {
-		fmt.Fprintf(&text, "\nstand-in network: %d datagrams, %d lost in full sockets, %.1f s of CPU; guests lagged by at most %s, and skipped %d packets\n",
-			stats.SentDatagramCount, stats.ReceiveDropCount, stats.CPUTime.Seconds(), stats.MaxSendLag.Round(time.Millisecond), stats.SkippedPacketCount)
+		fmt.Fprintf(&text, "\nstand-in network: %d datagrams, %d lost in full sockets, %.1f s of CPU; guests lagged by at most %s, skipped %d packets, and left out %d for thin_after\n",
+			stats.SentDatagramCount, stats.ReceiveDropCount, stats.CPUTime.Seconds(), stats.MaxSendLag.Round(time.Millisecond), stats.SkippedPacketCount, stats.ThinnedPacketCount)
 	}
 	hasPausedProcess := slices.ContainsFunc(r.History.NodeFaults, func(fault *history.NodeFault) bool { return fault.Effect == history.SwitchPause })
 	if (stats.MaxSendLag > maxLabDelay || float64(stats.ReceiveDropCount) > maxSocketLossShare*float64(stats.SentDatagramCount)) && !hasPausedProcess {

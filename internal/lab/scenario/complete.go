@@ -198,6 +198,7 @@ func (v *validator) completeTraffic(key string, target *Traffic, defaults Traffi
 	checkRange(v, key+".source_port_count", target.SourcePortCount, 1, 1024)
 	checkRange(v, key+".ttl", target.TTL, 1, math.MaxUint8)
 	checkRange(v, key+".start", target.Start, 0, maxDuration)
+	checkRange(v, key+".thin_after", target.ThinAfter, 0, maxDuration)
 	checkRange(v, key+".duration", target.Duration, 0, maxDuration)
 	for index, flags := range target.TCPFlags {
 		v.checkTCPFlags(fmt.Sprintf("%s.tcp_flags[%d]", key, index), flags)

@@ -173,6 +173,8 @@ type Traffic struct {
 	DontFragment *bool `yaml:"dont_fragment"`
 	// Start counts from the flow's arrival. With 0 the flow is already running then.
 	Start time.Duration `yaml:"start"`
+	// ThinAfter is 0 for a flow that keeps its rate however long ago its last packet was marked.
+	ThinAfter time.Duration `yaml:"thin_after"`
 	// Duration is 0 for a flow that runs until its traces have verdicts.
 	Duration time.Duration `yaml:"duration"`
 }

@@ -133,6 +133,8 @@ type Stats struct {
 	MaxSendLag      time.Duration `json:"max_send_lag"`
 	// SkippedPacketCount is the packets that guests did not send, because their worker was overloaded or their flow was paused.
 	SkippedPacketCount uint64 `json:"skipped_packet_count"`
+	// ThinnedPacketCount is the packets that they left out for traffic.Flow.ThinAfter.
+	ThinnedPacketCount uint64 `json:"thinned_packet_count"`
 	// CPUTime is that of the process, and WorkerCPUTime that of its forwarding threads.
 	CPUTime       time.Duration `json:"cpu_time"`
 	WorkerCPUTime time.Duration `json:"worker_cpu_time"`
@@ -156,6 +158,7 @@ func (s *Stats) Add(other Stats) {
 	s.MaxReceiveDelay = max(s.MaxReceiveDelay, other.MaxReceiveDelay)
 	s.MaxSendLag = max(s.MaxSendLag, other.MaxSendLag)
 	s.SkippedPacketCount += other.SkippedPacketCount
+	s.ThinnedPacketCount += other.ThinnedPacketCount
 	s.CPUTime += other.CPUTime
 	s.GarbageCollectionCount += other.GarbageCollectionCount
 	s.WorkerCPUTime += other.WorkerCPUTime

@@ -52,6 +52,7 @@ func (w *worker) collectStats(stats *Stats) error {
 	return errors.Join(w.log.Err(), w.runTask(func() {
 		stats.FlowCount, stats.SentDatagramCount, stats.ReceivedDatagramCount = len(w.flows), w.sentCount.Load(), w.receivedCount
 		stats.MaxReceiveDelay, stats.MaxSendLag, stats.SkippedPacketCount = w.maxReceiveDelay, w.maxSendLag, w.skipCount
+		stats.ThinnedPacketCount = w.thinnedCount
 		stats.ReceiveDropCount, stats.WorkerCPUTime = w.receiveDropCount, w.cpuTime
 		w.guestMutex.Lock()
 		defer w.guestMutex.Unlock()

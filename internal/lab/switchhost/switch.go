@@ -41,6 +41,8 @@ type hostedSwitch struct {
 	loadTLSConfig func() (*tls.Config, error)
 	// sampledPorts has the name of each port for which a sampler has been requested.
 	sampledPorts sync.Map
+	// lastMarkedFlow is a packet.FlowID, or 0 once that flow has taken note.
+	lastMarkedFlow atomic.Uint32
 
 	countMutex             sync.Mutex // Guards counts and recordedCounts.
 	counts, recordedCounts eventlog.Counts
@@ -62,7 +64,7 @@ func newHostedSwitch(workers []*worker, id string, setup *Setup) (*hostedSwitch,
 	})
 	w.fleet.recordFiles = append(w.fleet.recordFiles, records)
 	s.Switch = vswitch.New(vswitch.Config{
-		ID: id, Seed: setup.Baseline.Seed, Clock: s.injector.DatapathClock(), LinkClock: w.fleet.clock, Underlay: s, Output: s, Ledger: w.log,
+		ID: id, Seed: setup.Baseline.Seed, Clock: s.injector.DatapathClock(), LinkClock: w.fleet.clock, Underlay: s, Output: s, Ledger: markObserver{w.log, s},
 		ThreadCount: len(workers),
 	})
 	for _, reader := range workers {

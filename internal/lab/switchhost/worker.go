@@ -57,7 +57,7 @@ type worker struct {
 	schedule timequeue.Queue[*runningFlow]
 	// saturationTime is since when each round has left due packets unsent, or 0.
 	saturationTime              time.Duration
-	skipCount                   uint64
+	skipCount, thinnedCount     uint64
 	frame                       []byte
 	draining                    []*receiveQueue
 	emittedCount, receivedCount uint64
@@ -215,6 +215,8 @@ type runningFlow struct {
 	traffic.Flow
 	source   *hostedSwitch
 	schedule traffic.Schedule
+	// lastMarkTime stays 0 in a flow without ThinAfter.
+	lastMarkTime time.Duration
 }
 
 func (w *worker) startFlow(source *hostedSwitch, flow *traffic.Flow, startTime time.Duration) {
@@ -254,6 +256,10 @@ func (w *worker) emitPackets() (emissionCount int) {
 			w.skipCount++
 			continue
 		}
+		if running.isThinnedOut(&emission) {
+			w.thinnedCount++
+			continue
+		}
 		w.maxSendLag = max(w.maxSendLag, now-emission.Time)
 		// With the scheduled time, the measured delay includes any time for which the switch held up its guest.
 		w.frame = running.AppendFrame(w.frame[:0], &emission, emission.Time)
@@ -261,6 +267,7 @@ func (w *worker) emitPackets() (emissionCount int) {
 		if running.source.ReceiveFromPort(running.Port, w.frame) == nil {
 			w.emittedCount++
 		}
+		running.noteMark(emission.Time)
 	}
 	if w.schedule.PeekTime() > now {
 		w.saturationTime = 0

@@ -33,7 +33,7 @@ func (p *Plan) buildTraffic(added *Flow) traffic.Flow {
 		},
 		SourcePortCount: config.SourcePortCount, Pattern: config.Pattern, PacketsPerSecond: config.PacketsPerSecond,
 		Start: added.Arrival - LeadTime, TTL: uint8(config.TTL), DontFragment: *config.DontFragment, Reply: *config.Replies,
-		IsCounted: !added.Group.Background, Filter: buildFilter(&added.Group.Trace.Filter),
+		ThinAfter: config.ThinAfter, IsCounted: !added.Group.Background, Filter: buildFilter(&added.Group.Trace.Filter),
 	}
 	if rates := added.Group.RateMix; len(rates) > 0 {
 		built.PacketsPerSecond = drawWeighted(p.random, rates, func(choice scenario.WeightedRate) float64 { return choice.Weight }).PacketsPerSecond

@@ -58,6 +58,8 @@ type Flow struct {
 	Tuple  flow.Tuple `json:"tuple"`
 	// From PauseTime on, unless it is 0, a switch process skips the packets until a sampler is requested at Port.
 	PauseTime time.Duration `json:"pause_time,omitzero"`
+	// Once its last marked packet is older than ThinAfter, unless that is 0, a switch process sends only one in 8.
+	ThinAfter time.Duration `json:"thin_after,omitzero"`
 	// Each packet takes one of SourcePortCount consecutive source ports from Tuple.SourcePort on; 0 means 1.
 	SourcePortCount int `json:"source_port_count,omitzero"`
 
