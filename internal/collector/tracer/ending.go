@@ -99,7 +99,8 @@ func (t *Tracer) updatePhase() {
 	if t.phase == proving {
 		return
 	}
-	t.phase, e.closeTime, t.review.isStale = proving, t.now, true
+	t.phase, e.closeTime = proving, t.now
+	t.review.noteChange(moderateChange)
 	first := t.origins[0]
 	e.lastPacketReports = !proof.HasWildcard(first.GetSelector()) && first.closeState == pb.SamplerState_sampler_cap_reached &&
 		t.loss.hasDelivery && t.loss.signTime == unset && !t.hasOrigin(func(o *origin) bool { return o != first && o.hasMatched })
@@ -121,7 +122,7 @@ func (t *Tracer) computeDueTime() time.Duration {
 // evidence if this Advance has analyzed it.
 func (t *Tracer) conclude(summary *proof.Prover) bool {
 	t.updateDrainTime()
-	if t.now >= t.computeDueTime() && t.review.isStale && !t.isWriting() {
+	if t.now >= t.computeDueTime() && t.review.isStale() && !t.isWriting() {
 		// The newest evidence may put the due time off.
 		summary = t.summarize()
 		t.analyze(summary)
@@ -196,7 +197,7 @@ func (t *Tracer) isGivenUp(s *session) bool {
 // isSettled reports whether marking has ended and waiting cannot improve the verdict.
 func (t *Tracer) isSettled() bool {
 	r, e := &t.review, &t.ending
-	if t.phase != proving || r.isStale || t.ownerLookup.isPending || t.hasSession(t.awaitsDeliveries) || slices.ContainsFunc(r.pending, func(premise pendingPremise) bool {
+	if t.phase != proving || r.isStale() || t.ownerLookup.isPending || t.hasSession(t.awaitsDeliveries) || slices.ContainsFunc(r.pending, func(premise pendingPremise) bool {
 		s := t.findSession(premise.switchID)
 		return s == nil || !s.isDown
 	}) {

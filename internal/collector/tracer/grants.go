@@ -99,7 +99,7 @@ func (t *Tracer) mayRegainIDs() bool {
 		o := t.origins[grant.GetOriginIndex()]
 		hasEnded := t.isVoid(grant) || (o.isClosed && o.closeState != pb.SamplerState_sampler_cap_reached)
 		if hasEnded && (t.review.time < o.stateTime || t.review.getUsedCount(index, grant) < grant.GetPacketIds().GetCount() ||
-			t.awaitsEndedEpoch(o) || (t.now < o.stateTime+timing.answerTimeout && (t.review.isStale || t.awaitsLastMarks(o)))) {
+			t.awaitsEndedEpoch(o) || (t.now < o.stateTime+timing.answerTimeout && (t.review.isStale() || t.awaitsLastMarks(o)))) {
 			return true
 		}
 	}
@@ -113,7 +113,7 @@ func (t *Tracer) hasRebooted(o *origin) bool {
 
 // awaitsEndedEpoch reports whether records that outlived a restart of o are still to be fetched or analyzed.
 func (t *Tracer) awaitsEndedEpoch(o *origin) bool {
-	return len(o.session.status.GetEndedEpochs()) > 0 && (t.review.isStale || t.awaitsRecovery(o.session)) &&
+	return len(o.session.status.GetEndedEpochs()) > 0 && (t.review.isStale() || t.awaitsRecovery(o.session)) &&
 		t.now < min(o.stateTime+timing.maxBacklogWait, t.computeLatestStart())
 }
 
@@ -336,14 +336,18 @@ func (t *Tracer) countUsableIDs(o *origin) float64 {
 func (t *Tracer) awaitsRates(takers []*origin) (isWaiting bool) {
 	for _, o := range takers {
 		s := o.session
-		isSteady := o.sampler.GetMarkedCount() >= minSteadyCount && t.estimateRate(o) >= steadyRateShare*t.getMarkRate()
-		if !isSteady && t.countUnused(o) > 0 && t.now-s.statusTime > 2*timing.statusPollInterval && !s.isSilentFor(t.now, timing.statusPollInterval) {
+		if !t.isSteady(o) && t.countUnused(o) > 0 && t.now-s.statusTime > 2*timing.statusPollInterval && !s.isSilentFor(t.now, timing.statusPollInterval) {
 			s.pollStatus(0)
 			t.wakeAt(t.now + timing.statusPollInterval)
 			isWaiting = true
 		}
 	}
 	return isWaiting
+}
+
+// isSteady reports whether o has marked at the rate limit so far.
+func (t *Tracer) isSteady(o *origin) bool {
+	return o.sampler.GetMarkedCount() >= minSteadyCount && t.estimateRate(o) >= steadyRateShare*t.getMarkRate()
 }
 
 // awaitsSiblings reports whether other gateways are still arming. Starting without them would leave the flows that

@@ -115,7 +115,9 @@ func (t *Tracer) lookForNIC() {
 		case t.mayBeEvacuated(o):
 			o.isStopping, isLooking = t.isSuperseded(o), true
 		case o.isOpen():
-			if isLooking = isLooking || t.now >= max(o.matchTime, t.nextLookupTime)+idleLookupInterval; o.isMisplaced {
+			isIdle := t.now >= max(o.matchTime, t.nextLookupTime)+idleLookupInterval && !t.isKnownBusy(o)
+			isLooking = isLooking || isIdle
+			if o.isMisplaced {
 				o.session.pollStatus(minStaleDuration)
 			}
 		}
@@ -126,6 +128,19 @@ func (t *Tracer) lookForNIC() {
 		}
 		t.wakeAt(t.nextLookupTime)
 	}
+}
+
+// isKnownBusy reports whether the flow of o can be presumed to go on without a status: it has used the rate limit so far, its
+// packets are delivered, and no last hop has reported a gap in them. That report can be lost, so the presumption ends in time to
+// follow the NIC within the window.
+func (t *Tracer) isKnownBusy(o *origin) bool {
+	isSampleUniform := !t.plan.GetWaitsForLoss() && !t.plan.GetProbe() && t.isSoleOrigin(o) && t.isSteady(o)
+	mayHaveGap := !t.loss.hasDelivery || t.hasSession(func(s *session) bool {
+		return s.deliveryGapCount > 0 || (s.hasDelivered && s.state != pb.ArmState_armed)
+	})
+	grantEndTime := o.session.statusTime + computeDuration(float64(t.countUnused(o)), t.estimateRate(o))
+	windowEndTime := o.session.statusTime + t.plan.GetWindow().AsDuration() - o.getWindowUsed()
+	return isSampleUniform && !mayHaveGap && !o.isMisplaced && t.now < min(grantEndTime+timing.unsettledPollInterval, windowEndTime-2*idleLookupInterval)
 }
 
 // isLookingForNIC reports whether the latest origin of a selector at a planned NIC awaits that NIC.

@@ -77,3 +77,20 @@ func TestRepliesAreWatchedAgainAfterTheirPortReturns(t *testing.T) {
 		t.Errorf("there are %d origins and the replies' period ends at %s, expected 3 and a time after the return", len(n.evidence.GetOrigins()), end)
 	}
 }
+
+// The times are virtual.
+func TestNICIsLookedUpOnlyOnceItsFlowIsIdle(t *testing.T) {
+	for _, flowEnd := range []time.Duration{0, 12 * time.Second} {
+		n := newNetwork(t, true)
+		n.plan.OriginVm, n.plan.OriginNic, n.flowEnd = "vm", "eth0", flowEnd
+		n.run()
+		// The first status with a rate comes 3 s after the sampler opened.
+		lookupTimes := slices.DeleteFunc(n.lookupTimes, func(lookupTime time.Duration) bool { return lookupTime < 5*time.Second })
+		switch {
+		case flowEnd == 0 && len(lookupTimes) > 0:
+			t.Errorf("the NIC of a busy flow was looked up at %v, expected never", lookupTimes)
+		case flowEnd != 0 && (len(lookupTimes) == 0 || lookupTimes[0] < flowEnd || lookupTimes[0] > flowEnd+3*time.Second):
+			t.Errorf("the NIC of a flow that ends at %s was looked up at %v, expected the first lookup within 3s of that", flowEnd, lookupTimes)
+		}
+	}
+}

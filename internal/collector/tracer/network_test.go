@@ -75,6 +75,8 @@ type network struct {
 	epochCount                         uint64
 	// reviewTimes has the times at which the tracer analyzed its evidence.
 	reviewTimes []time.Duration
+	// lookupTimes has the times at which it asked for the switch of the NIC.
+	lookupTimes []time.Duration
 }
 
 // getOutage counts a switch as down after a minute.
@@ -241,6 +243,9 @@ func (n *network) advance() {
 	actions := n.tracer.Advance(n.now)
 	if n.tracer.GetReviewTime() == n.now && !slices.Contains(n.reviewTimes, n.now) {
 		n.reviewTimes = append(n.reviewTimes, n.now)
+	}
+	if actions.LookupNIC {
+		n.lookupTimes = append(n.lookupTimes, n.now)
 	}
 	for _, request := range actions.Requests {
 		n.messageCount++

@@ -53,7 +53,8 @@ func (t *Tracer) addOutage(startTime, endTime time.Duration) bool {
 		return false
 	}
 	t.outages = append(t.outages[max(0, len(t.outages)+1-maxOutageCount):], &pb.Interval{Start: int64(startTime), End: int64(endTime)})
-	t.ending.dueTime, t.review.isStale = max(t.ending.dueTime, t.now+timing.takeoverTime), true
+	t.ending.dueTime = max(t.ending.dueTime, t.now+timing.takeoverTime)
+	t.review.noteChange(moderateChange)
 	if a := &t.attachment; a.startTime != unset && startTime < a.endTime {
 		// Outages can overlap.
 		a.endTime, a.outageEndTime = a.endTime+endTime-max(startTime, a.startTime, a.outageEndTime), endTime
@@ -65,7 +66,8 @@ func (t *Tracer) addOutage(startTime, endTime time.Duration) bool {
 // would not have got a sample either.
 func (t *Tracer) noteStartDelay() {
 	if t.startDelay != nil && len(t.outages) == 0 && t.hasOrigin(func(o *origin) bool { return o.session.status != nil }) {
-		t.outages, t.review.isStale = []*pb.Interval{t.startDelay}, true
+		t.outages = []*pb.Interval{t.startDelay}
+		t.review.noteChange(moderateChange)
 	}
 }
 

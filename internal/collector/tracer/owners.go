@@ -23,7 +23,8 @@ type ownerLookup struct {
 func (t *Tracer) HandleOwners(now time.Duration, entries []*pb.PortAddress) {
 	t.setTime(now)
 	t.log.Owners.AddAnswers(entries)
-	t.review.isStale, t.ownerLookup = true, ownerLookup{}
+	t.ownerLookup = ownerLookup{}
+	t.review.noteChange(moderateChange)
 }
 
 // lookUpOwners asks about the ports that the latest summary could not judge.

@@ -102,7 +102,8 @@ func (t *Tracer) updateSession(s *session) {
 		s.backlogTime = max(s.backlogTime, t.config.GetBacklogTime(s.switchID))
 	}
 	if state := s.deriveState(t.now); state != s.state {
-		s.state, s.stateTime, t.review.isStale = state, t.now, true
+		s.state, s.stateTime = state, t.now
+		t.review.noteChange(moderateChange)
 	}
 	s.isReachedByOthers = s.state == pb.ArmState_unreachable && (s.isReachedByOthers || t.isCutOff(s))
 	duration, isDown := t.getOutage(s)

@@ -42,7 +42,7 @@ func (t *Tracer) requestPremises() {
 		}
 	}
 	for _, s := range t.sessions {
-		if !s.isAddressed && t.review.needsHints && t.review.hintDueTime != unset {
+		if (!s.isAddressed || slices.Contains(t.review.otherReceiverIDs, s.switchID)) && t.review.needsHints && t.review.hintDueTime != unset {
 			// Each claim names only the first hint that it waits for.
 			t.requestProof(s, t.review.hintDueTime)
 		}
@@ -64,10 +64,10 @@ func (t *Tracer) hasPendingLink() bool {
 	return slices.ContainsFunc(t.review.pending, func(premise pendingPremise) bool { return premise.hasVanished })
 }
 
-// awaitsLateArrivals reports whether packets are waited for beyond their transit bound. They may come at any time.
-func (t *Tracer) awaitsLateArrivals() bool {
+// awaitsLateArrivals reports whether packets are waited for at s beyond their transit bound. They may come at any time.
+func (t *Tracer) awaitsLateArrivals(s *session) bool {
 	return t.review.time >= t.ending.closeTime && slices.ContainsFunc(t.review.pending, func(premise pendingPremise) bool {
-		return premise.dueTime > t.ending.closeTime+t.getTransitBound()+timing.retryDelay
+		return premise.switchID == s.switchID && premise.dueTime > t.ending.closeTime+t.getTransitBound()+timing.retryDelay
 	})
 }
 

@@ -39,7 +39,7 @@ func (t *Tracer) getDesiredSubscription(s *session) subscription {
 		desired.flushInterval = timing.attachmentFlushInterval
 	case !s.isOnPath && s.subscribeTime != unset:
 		desired.flushInterval = s.sent.flushInterval
-	case t.phase == proving && (s.sent.flushInterval == timing.lateFlushInterval || t.awaitsLateArrivals()):
+	case t.phase == proving && (s.sent.flushInterval == timing.lateFlushInterval || t.awaitsLateArrivals(s)):
 		desired.flushInterval = timing.lateFlushInterval
 	case t.now < t.watchedUntil:
 		desired.flushInterval = timing.watchedFlushInterval

@@ -12,11 +12,9 @@ import (
 // review is what the tracer keeps of the latest analysis of the evidence.
 type review struct {
 	time time.Duration
-	// isStale is set when the evidence has changed since.
-	isStale bool
-	// hasNewRecords is set if that includes records of packets.
-	hasNewRecords bool
-	pending       []pendingPremise
+	// change is the largest change of the evidence since.
+	change  evidenceChange
+	pending []pendingPremise
 	// usedCounts has, for each grant, how many of its first IDs may have been used.
 	usedCounts []uint32
 	earlyEnd   earlyEnd
@@ -25,6 +23,8 @@ type review struct {
 	sampleCounts, voidCounts [pb.Direction_reply + 1]uint32
 	// lossyReceiverIDs are those of the links on which packets have vanished.
 	lossyReceiverIDs []string
+	// otherReceiverIDs are the switches on the path that must have seen none of those packets.
+	otherReceiverIDs []string
 	// unverifiedLinks lost marks that no counter covers, and have no proven loss.
 	unverifiedLinks []proof.Site
 	// hasLinkFailure is the result of that function.
@@ -116,7 +116,7 @@ func (t *Tracer) summarize() *proof.Prover {
 // updateReview asks for the evidence that the trace needs, and analyzes it if it has changed and no more is about to
 // come. It returns the evidence if it did.
 func (t *Tracer) updateReview() (summary *proof.Prover) {
-	if t.requestEvidence(); !t.review.isStale {
+	if t.requestEvidence(); !t.review.isStale() {
 		return nil
 	}
 	if dueTime := t.computeReviewTime(); t.now < dueTime {
@@ -130,60 +130,6 @@ func (t *Tracer) updateReview() (summary *proof.Prover) {
 	}
 	t.requestEvidence()
 	return summary
-}
-
-// computeReviewTime returns when stale evidence is analyzed. A backlog arrives in many batches, and analyzing after each
-// would take longer than receiving them.
-func (t *Tracer) computeReviewTime() time.Duration {
-	r := &t.review
-	switch {
-	case t.phase == marking && (len(t.log.Events()) == 0 || t.looksHealthy()) && !t.mayRegainIDs():
-		return Never
-	case r.backlogEnd != 0 && t.hasSession(t.isBacklogIncomplete):
-		return t.limitBacklogWait(r.backlogStart, r.backlogEnd)
-	case t.hasSession(func(s *session) bool { return s.needs.isAwaited && s.state == pb.ArmState_armed }):
-		if t.looksHealthy() && r.time < t.ending.closeTime {
-			// The verdict waits that long for the last records anyway.
-			return t.ending.closeTime + timing.pathTimeout
-		}
-		return max(r.time, t.loss.roundTime, t.ending.closeTime) + timing.awaitedReviewInterval
-	case t.phase == marking && r.time >= t.loss.roundTime && !t.mayRegainIDs():
-		return r.time + timing.markingReviewInterval
-	case t.phase == proving && r.time > t.ending.closeTime && !r.hasNewRecords && t.awaitsPremises():
-		return r.time + timing.readingReviewInterval
-	}
-	return t.now
-}
-
-// awaitsPremises reports whether the verdict waits for a premise that the reports since the review cannot have proven, and
-// the premises that are due have no answers yet, or only some. The readings of links and the statuses of hints come one by one.
-func (t *Tracer) awaitsPremises() bool {
-	isWaiting, hasAnswer := false, false
-	for _, premise := range t.review.pending {
-		switch s := t.findSession(premise.switchID); {
-		case s == nil || s.isDown:
-		case premise.isAnswered || s.stateTime > t.review.time:
-			hasAnswer = true
-		case premise.dueTime <= t.now && s.state == pb.ArmState_armed:
-			return true
-		default:
-			isWaiting = true
-		}
-	}
-	return isWaiting && !hasAnswer
-}
-
-// looksHealthy reports whether packets are delivered, and nothing has called for evidence before the end of the sample.
-func (t *Tracer) looksHealthy() bool {
-	return t.loss.hasDelivery && t.loss.signTime == unset && t.loss.roundTime == unset && len(t.silentLinks) == 0 && !t.plan.GetWaitsForLoss()
-}
-
-func (t *Tracer) isBacklogIncomplete(s *session) bool {
-	if !s.isOnPath || s.failure != "" || s.epoch == nil {
-		return false
-	}
-	_, isMissingRecords := s.epoch.FindFirstMissing()
-	return isMissingRecords || (s.fetches.oldestTime != unset && s.fetches.oldestTime < t.review.backlogStart)
 }
 
 // analyze replaces the review, and stops marking if the answer is known.
@@ -280,6 +226,9 @@ func (t *Tracer) reviewGroup(analysis *proof.Analysis, sample *proof.Sample, gro
 	}
 	if group.HasVanished() && group.IsOnLink() && !slices.Contains(r.lossyReceiverIDs, group.Site.SwitchID) {
 		r.lossyReceiverIDs = append(r.lossyReceiverIDs, group.Site.SwitchID)
+		for _, hop := range analysis.ListAlternateReceivers(group.Steps[len(group.Steps)-1]) {
+			r.otherReceiverIDs = append(r.otherReceiverIDs, hop.GetSwitchId())
+		}
 	}
 	r.hasMissingPacket = r.hasMissingPacket || isMissing || (group.State == pb.Fate_unproven && group.Steps != nil &&
 		time.Duration(analysis.GetInterval(group.Steps[0]).Start.Earliest()) < t.loss.roundTime-t.getTransitBound())

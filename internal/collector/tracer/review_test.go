@@ -9,8 +9,10 @@ import (
 
 // The times are virtual. Without batching, each reading of the link and each report of a standby causes an analysis.
 func TestReportsOfALossyLinkAreAnalyzedTogether(t *testing.T) {
-	const maxReviewCount = 18
-	for name, lossShare := range map[string]float64{"dead link": 1, "lossy link": 0.3, "slightly lossy link": 0.03} {
+	for name, test := range map[string]struct {
+		lossShare      float64
+		maxReviewCount int
+	}{"dead link": {1, 9}, "lossy link": {0.3, 10}, "slightly lossy link": {0.03, 15}} {
 		t.Run(name, func(t *testing.T) {
 			n, random := newNetwork(t, true), rand.New(rand.NewPCG(1, 2))
 			group := &pb.FailoverGroup{SwitchIds: []string{"s3"}}
@@ -18,10 +20,10 @@ func TestReportsOfALossyLinkAreAnalyzedTogether(t *testing.T) {
 				group.SwitchIds = append(group.SwitchIds, n.addSwitch(true).id)
 			}
 			n.plan.HintSwitchIds, n.plan.FailoverGroups = append(n.plan.HintSwitchIds, group.SwitchIds...), []*pb.FailoverGroup{group}
-			n.switches[2].dropsPacket = func() bool { return random.Float64() < lossShare }
+			n.switches[2].dropsPacket = func() bool { return random.Float64() < test.lossShare }
 			n.run()
-			if actual := describe(n.verdict); actual != "dropped before_hop s3" || len(n.reviewTimes) > maxReviewCount {
-				t.Errorf("verdict = %q after %d analyses at %v, expected the link to s3 after at most %d", actual, len(n.reviewTimes), n.reviewTimes, maxReviewCount)
+			if actual := describe(n.verdict); actual != "dropped before_hop s3" || len(n.reviewTimes) > test.maxReviewCount {
+				t.Errorf("verdict = %q after %d analyses at %v, expected the link to s3 after at most %d", actual, len(n.reviewTimes), n.reviewTimes, test.maxReviewCount)
 			}
 		})
 	}

@@ -63,7 +63,8 @@ var timing = struct {
 	// while requested watermarks are missing.
 	markingReviewInterval, awaitedReviewInterval time.Duration
 	// Reports that answer no premise, such as the periodic readings of a link, are analyzed together, every readingReviewInterval.
-	readingReviewInterval time.Duration
+	// Clock samples and empty watermarks wait for idleReviewInterval.
+	readingReviewInterval, idleReviewInterval time.Duration
 	// The last packet gets lastPacketMargin to cross the path. driftMargin covers the rate error between a clock sample
 	// and the watermark that follows it, and clockMargin the uncertainty of an older sample.
 	lastPacketMargin, driftMargin, clockMargin time.Duration
@@ -116,7 +117,8 @@ var timing = struct {
 	minRoundInterval: 1500 * time.Millisecond, lossPollInterval: time.Second, lossRiseTimeout: 2 * time.Second,
 
 	markingReviewInterval: 500 * time.Millisecond, awaitedReviewInterval: 900 * time.Millisecond, readingReviewInterval: 1500 * time.Millisecond,
-	lastPacketMargin: 20 * time.Millisecond, driftMargin: time.Millisecond, clockMargin: 150 * time.Millisecond,
+	idleReviewInterval: 6 * time.Second,
+	lastPacketMargin:   20 * time.Millisecond, driftMargin: time.Millisecond, clockMargin: 150 * time.Millisecond,
 	pathTimeout: 2 * time.Second, secondDriverEndDelay: 3 * time.Second,
 	cancelTimeout: 1500 * time.Millisecond, linkCancelTimeout: 15 * time.Second,
 

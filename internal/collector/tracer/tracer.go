@@ -227,8 +227,7 @@ func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.Hop
 	if err := t.log.AddStatus(switchID, status, now, t.computeTraceAge(time.Duration(status.GetRequestTime()))); err != nil {
 		return err
 	}
-	// Otherwise a status adds only a clock sample, which may displace one that a premise rested on.
-	t.review.isStale = t.review.isStale || s.status.GetEpoch() != status.GetEpoch() || ((t.phase == proving || t.isStopUnconfirmed()) && (t.review.needsSighting || len(t.review.pending) > 0 || (t.review.needsHints && !s.isOnPath)))
+	t.review.noteChange(t.classifyStatus(s, status))
 	t.review.noteReport(t.now, switchID)
 	t.endLocalFailure(s)
 	s.acceptStatus(t.now, status, t.log.FindEpoch(switchID, status.GetEpoch()))
@@ -245,13 +244,15 @@ func (t *Tracer) HandleBatch(now time.Duration, switchID string, batch *pb.Recor
 		return nil
 	}
 	batch = t.refuseProbesInBatch(s, batch)
-	t.review.isStale, t.review.hasNewRecords = true, t.review.hasNewRecords || len(batch.GetPacketIds()) > 0
 	t.review.noteReport(t.now, switchID)
 	if delay := s.acceptBatch(t.now, batch); delay >= timing.answerTimeout && t.review.backlogEnd == 0 {
 		t.review.backlogStart, t.review.backlogEnd = t.now, t.now+min(delay, timing.maxBacklogWait)
 	}
 	t.log.ReceiveTime = t.now
-	return t.log.AddBatch(switchID, batch)
+	lackedRound := t.lacksRoundWatermark(s)
+	err := t.log.AddBatch(switchID, batch)
+	t.review.noteChange(t.classifyBatch(batch, lackedRound && !t.lacksRoundWatermark(s)))
+	return err
 }
 
 // HandleConnectionFailure reports that the connection to switchID broke or could not be made.
@@ -323,7 +324,7 @@ func (t *Tracer) adoptState(state *pb.TraceState, version int64) {
 		t.ending.stopCause, t.ending.stopTime, t.review.earlyEnd = pb.EndCause_end_cause_unspecified, unset, earlyEnd{}
 	}
 	t.state, t.version = state, version
-	t.review.isStale = true
+	t.review.noteChange(minorChange)
 	if state.GetDecided() && t.phase < attaching {
 		t.phase = attaching
 	}

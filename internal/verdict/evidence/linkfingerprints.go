@@ -27,7 +27,14 @@ func (s *summarizer) checkFingerprints(link *suspectLink, receiver *Epoch) {
 	var classes []*equalMarks
 	byDepartures := map[packetClass]*equalMarks{}
 	for _, mark := range link.vanished {
-		if mark.from.fingerprint == 0 || !s.isOverdue(link, receiver, mark) {
+		if mark.from.fingerprint == 0 {
+			continue
+		}
+		if !s.isOverdue(link, receiver, mark) {
+			if len(classes) > 0 && s.isSamplerClosed(mark.packetID) {
+				// The link has lost earlier marks. One watermark then answers for the last marks too.
+				s.askForArrivals(link, receiver, mark)
+			}
 			continue
 		}
 		departures := s.getDepartureClass(link, mark)

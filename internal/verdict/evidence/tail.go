@@ -121,6 +121,10 @@ func (s *summarizer) findCloseTime(packetID int) (closeTime, sinceMark int64, is
 	return s.getClock(first).Earliest(sampler.GetCloseTime()), sampler.GetCloseTime() - first.time, true
 }
 
+func (s *summarizer) isSamplerClosed(packetID int) bool {
+	return fact.IsClosed(s.findSampler(packetID).GetState())
+}
+
 // findSampler returns the latest status of the sampler of packetID, or nil.
 func (s *summarizer) findSampler(packetID int) *pb.SamplerStatus {
 	watermark := s.log.epochs[s.packets[packetID][0].epochIndex].Watermark()

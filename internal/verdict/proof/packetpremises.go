@@ -203,12 +203,18 @@ func (q *packetQuestion) listStandbys() (hops []*fact.Hop) {
 
 // listOtherReceivers returns the hints, and the switches that packets were sent to in place of the receiver.
 func (q *packetQuestion) listOtherReceivers() []*fact.Hop {
-	hops := slices.Clip(q.Hints)
-	for _, event := range q.Evidence.GetEvents() {
-		if event.GetKind() == pb.EventKind_leave && IsTunnel(event.GetLink()) && !event.GetMarkMissing() &&
-			event.GetHopIndex() == q.GetEvent(q.last).GetHopIndex() && event.GetPeer() != q.receiver.GetSwitchId() && event.GetPeer() != q.epoch.GetSwitchId() &&
-			q.GetHop(event.GetPeer()).GetState() == pb.ArmState_armed {
-			hops = append(hops, q.GetHop(event.GetPeer()))
+	return slices.Concat(q.Hints, q.ListAlternateReceivers(q.last))
+}
+
+// ListAlternateReceivers returns the armed switches, other than the two ends of the link of leave, to which marks with the
+// hop index of leave were sent.
+func (p *Prover) ListAlternateReceivers(leave *pb.Step) (hops []*fact.Hop) {
+	own, senderID := p.GetEvent(leave), p.GetEpoch(leave).GetSwitchId()
+	for _, event := range p.Evidence.GetEvents() {
+		carriesMark := event.GetKind() == pb.EventKind_leave && IsTunnel(event.GetLink()) && !event.GetMarkMissing()
+		isOtherSwitch := event.GetPeer() != own.GetPeer() && event.GetPeer() != senderID
+		if carriesMark && isOtherSwitch && event.GetHopIndex() == own.GetHopIndex() && p.GetHop(event.GetPeer()).GetState() == pb.ArmState_armed {
+			hops = append(hops, p.GetHop(event.GetPeer()))
 		}
 	}
 	return hops
