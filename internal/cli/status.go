@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,38 +9,12 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/curiocloud/hoptrace/internal/input/requesttext"
 	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // maxStatusSwitchCount is the most unreachable switches in a status.
 const maxStatusSwitchCount = 50
-
-func newIncidentsCommand() *cobra.Command {
-	command := &cobra.Command{Use: "incidents", Short: "Group recent verdicts by the hop, link or rule that they name", Args: cobra.NoArgs}
-	periodText := command.Flags().String("period", "1h", "how far back to look, as a `duration` such as 15m or 7d")
-	limit := command.Flags().Uint32("limit", 20, fmt.Sprintf("most incidents to print, up to %d; 0 for that many", explain.MaxIncidentCount))
-	return withSession(command, func(s *session, _ []string) error {
-		period, err := requesttext.ParseDuration("--period", *periodText)
-		if err != nil {
-			return markInvalid(err)
-		}
-		rowLimit := min(cmp.Or(*limit, explain.MaxIncidentCount), explain.MaxIncidentCount)
-		response, err := s.client.ListIncidents(s.ctx, &pb.ListIncidentsRequest{Period: durationpb.New(period), Limit: rowLimit + 1})
-		if err != nil {
-			return err
-		}
-		s.printNotices(explain.LimitIncidents(response, int(rowLimit)))
-		result := &table{header: []string{"Traces", "Tenants", "Packets", "Last verdict", "Example", "Loss site"}}
-		for _, incident := range response.GetIncidents() {
-			described := explain.DescribeIncident(incident)
-			result.addRow(fmt.Sprint(incident.GetTraceCount()), fmt.Sprint(incident.GetTenantCount()), fmt.Sprint(described.PacketCount),
-				explain.FormatTime(incident.GetLastTime().AsTime()), getFirstID(incident.GetExampleTraceIds()), described.String())
-		}
-		return s.printResult(response, append(buildUnreachableTables(response.GetUnreachableSwitches()), result)...)
-	})
-}
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Print the state of the controllers, the collectors and the store", Args: cobra.NoArgs}

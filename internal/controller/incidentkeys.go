@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
+	"connectrpc.com/connect"
 
 	"github.com/curiocloud/hoptrace/internal/storage/archive"
 	"github.com/curiocloud/hoptrace/internal/storage/archive/index"
@@ -27,27 +27,45 @@ func formatSiteReference(trace *pb.Trace, key string) string {
 	return ""
 }
 
-// resolveSiteReference returns request, or a copy with the incident key for its site reference.
-func (c *Controller) resolveSiteReference(ctx context.Context, request *pb.ListTracesRequest) (*pb.ListTracesRequest, error) {
-	id, indexText, _ := strings.Cut(request.GetIncidentKey(), ".")
+// resolveIncidentKey returns the sorted hashes that key stands for: itself, that of a site reference, or those of a group's members.
+func (c *Controller) resolveIncidentKey(ctx context.Context, key string) ([]uint64, error) {
+	if key == "" {
+		return nil, nil
+	}
+	if since, isGroup := parseGroupKey(key); isGroup {
+		return c.listMemberKeys(ctx, since, key)
+	}
+	key, err := c.resolveSiteReference(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	hash, isHash := index.ParseIncidentKey(key)
+	if !isHash {
+		return nil, newError(connect.CodeInvalidArgument, "incident_key is %.40q, expected the key of an incident", key)
+	}
+	return []uint64{hash}, nil
+}
+
+// resolveSiteReference returns the incident key for key if that is a site reference, and otherwise key.
+func (c *Controller) resolveSiteReference(ctx context.Context, key string) (string, error) {
+	id, indexText, _ := strings.Cut(key, ".")
 	tag, isReference := traceid.Parse(id)
 	if !isReference || indexText == "" {
-		return request, nil
+		return key, nil
 	}
 	trace, err := c.readTrace(ctx, tag, false)
 	if err != nil {
-		return nil, c.convertError(ctx, err)
+		return "", c.convertError(ctx, err)
 	}
 	if err := c.checkTraceTenant(ctx, trace); err != nil {
-		return nil, err
+		return "", err
 	}
-	request = proto.CloneOf(request)
-	for siteIndex, key := range index.ListSiteKeys(trace.GetVerdict()) {
+	for siteIndex, siteKey := range index.ListSiteKeys(trace.GetVerdict()) {
 		if strconv.Itoa(siteIndex) == indexText {
-			request.IncidentKey = key
+			return siteKey, nil
 		}
 	}
-	return request, nil
+	return key, nil
 }
 
 // isGuessedKey reports whether all traces of query match the incident key only by rules that are hidden in them. page is one

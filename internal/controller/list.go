@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 	"time"
 
@@ -21,11 +20,8 @@ import (
 )
 
 const (
-	defaultPageSize       = 50
-	maxPageSize           = 1000
-	defaultIncidentPeriod = time.Hour
-	// incidentTimeout allows for a period with hundreds of millions of losses.
-	incidentTimeout = 30 * time.Second
+	defaultPageSize = 50
+	maxPageSize     = 1000
 )
 
 // ListTraces returns the newest traces that match every filter.
@@ -33,13 +29,12 @@ func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb
 	if err := c.requireAuditedRole(ctx, auth.RoleViewer, "the list of traces"); err != nil {
 		return nil, err
 	}
-	resolved, err := c.resolveSiteReference(ctx, request.Msg)
-	if err != nil {
-		return nil, err
-	}
-	query, err := parseQuery(resolved)
+	query, err := parseQuery(request.Msg)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if query.IncidentKeys, err = c.resolveIncidentKey(ctx, request.Msg.GetIncidentKey()); err != nil {
+		return nil, err
 	}
 	caller, _ := auth.FromContext(ctx)
 	query.AllowedTenants = caller.Tenants
@@ -110,12 +105,6 @@ func parseQuery(request *pb.ListTracesRequest) (archive.Query, error) {
 	if strings.TrimSpace(request.GetNote()) != "" && len(query.NoteWords) == 0 {
 		return query, fmt.Errorf("note is %.40q, expected a word of letters or digits", request.GetNote())
 	}
-	if key := request.GetIncidentKey(); key != "" {
-		var valid bool
-		if query.IncidentKey, valid = index.ParseIncidentKey(key); !valid {
-			return query, fmt.Errorf("incident_key is %.40q, expected the key of an incident", key)
-		}
-	}
 	if token := request.GetPageToken(); token != "" {
 		tag, valid := traceid.Parse(token)
 		if query.BeforeTag = uint64(tag); !valid {
@@ -140,44 +129,4 @@ func parseTime(field string, value *timestamppb.Timestamp, result *time.Time) er
 
 func getPageSize(requested uint32) int {
 	return int(min(cmp.Or(requested, defaultPageSize), maxPageSize))
-}
-
-// ListIncidents groups recent verdicts by loss site.
-func (c *Controller) ListIncidents(
-	ctx context.Context, request *connect.Request[pb.ListIncidentsRequest],
-) (*connect.Response[pb.ListIncidentsResponse], error) {
-	if err := c.requireAuditedRole(ctx, auth.RoleViewer, "the incidents"); err != nil {
-		return nil, err
-	}
-	period, err := parseDuration("period", request.Msg.GetPeriod(), time.Millisecond, math.MaxInt64)
-	if err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	storeContext, finish, err := c.reads.startRead(ctx, incidentTimeout)
-	if err != nil {
-		return nil, c.convertError(ctx, err)
-	}
-	defer finish()
-	// Only the grouping may take incidentTimeout. A store without a quorum is reported as soon as for any other read.
-	probeContext, cancelProbe := context.WithTimeout(storeContext, storeTimeout)
-	defer cancelProbe()
-	if _, err := c.store.ReadInventory(probeContext); err != nil {
-		return nil, c.convertError(ctx, err)
-	}
-	now, err := c.commits.GetTime(probeContext) // Verdict times are on the cluster's clock.
-	if err != nil {
-		return nil, c.convertError(ctx, err)
-	}
-	caller, _ := auth.FromContext(ctx)
-	incidents, err := c.archive.ListIncidents(storeContext, now.Add(-cmp.Or(period, defaultIncidentPeriod)), caller.Tenants, getPageSize(request.Msg.GetLimit()))
-	omittedCount, err := getOmittedCount(caller, err)
-	if err != nil {
-		return nil, c.convertError(ctx, err)
-	}
-	if err := c.redactIncidents(storeContext, incidents); err != nil {
-		return nil, err
-	}
-	return connect.NewResponse(&pb.ListIncidentsResponse{
-		Incidents: incidents, UnreachableSwitches: c.listUnreachableSwitches(ctx, getPageSize(request.Msg.GetLimit())), OmittedTraceCount: omittedCount,
-	}), nil
 }

@@ -88,6 +88,7 @@ func (c *Controller) redactIncidents(ctx context.Context, incidents []*pb.Incide
 	}
 	redact := c.newReplyFilter(ctx)
 	for _, incident := range incidents {
+		// No group of such a caller has a rule, in its own site or in a member.
 		if !redaction.HasRule(incident.GetSite().GetDrop()) {
 			continue
 		}

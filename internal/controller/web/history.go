@@ -117,10 +117,15 @@ func parseFilter(query url.Values) (*pb.ListTracesRequest, error) {
 
 // formatIncidentURL returns the history of the traces that incident counts.
 func formatIncidentURL(incident *pb.Incident) string {
-	return "/traces?" + url.Values{
-		"incident": {incident.GetKey()}, "verdict_since": {incident.GetFirstTime().AsTime().Format(time.RFC3339Nano)},
-		"switch": {cmp.Or(incident.GetSite().GetSwitchId(), incident.GetUnproven().GetSwitchId())},
-	}.Encode()
+	query := url.Values{"incident": {incident.GetKey()}, "verdict_since": {incident.GetFirstTime().AsTime().Format(time.RFC3339Nano)}}
+	switchID := cmp.Or(incident.GetSite().GetSwitchId(), incident.GetUnproven().GetSwitchId())
+	if cause := incident.GetCommonCause(); cause != nil {
+		switchID = cause.GetSwitchId()
+	}
+	if switchID != "" {
+		query.Set("switch", switchID)
+	}
+	return "/traces?" + query.Encode()
 }
 
 type incidentsPage struct {
@@ -138,7 +143,7 @@ func (s *server) showIncidents(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return markInvalid(err)
 	}
-	response, err := s.service.ListIncidents(request.Context(), connect.NewRequest(&pb.ListIncidentsRequest{Period: durationpb.New(period), Limit: explain.MaxIncidentCount}))
+	response, err := s.service.ListIncidents(request.Context(), connect.NewRequest(&pb.ListIncidentsRequest{Period: durationpb.New(period), Limit: explain.MaxIncidentCount, GroupByCause: true}))
 	if err != nil {
 		return err
 	}

@@ -158,7 +158,7 @@ func (a archivedTraces) drawQuery(random *rand.Rand, number int, mixesTraces boo
 			query.Outcome = summary.Outcome
 		case 8:
 			for _, share := range summary.Incidents {
-				query.IncidentKey = share.GetKey()
+				query.IncidentKeys = []uint64{share.GetKey()}
 			}
 		case 9:
 			query.Since = a.getTime(number - distance)

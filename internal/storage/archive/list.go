@@ -164,7 +164,19 @@ func (a *Archive) readPage(ctx context.Context, current *view, query *index.Quer
 
 // ListIncidents groups the verdicts from since on, and returns the limit groups with the most traces. allowedTenants is
 // as in index.Query. If the index lacks traces of the period, it returns the groups of the rest and an *IncompleteError.
-func (a *Archive) ListIncidents(ctx context.Context, since time.Time, allowedTenants []string, limit int) (incidents []*pb.Incident, err error) {
+func (a *Archive) ListIncidents(ctx context.Context, since time.Time, allowedTenants []string, limit int) ([]*pb.Incident, error) {
+	return a.listIncidents(ctx, index.IncidentQuery{Since: since, AllowedTenants: allowedTenants, Limit: limit})
+}
+
+// ListGroupedIncidents is ListIncidents with index.IncidentQuery.GroupFindings, which may be called more than once.
+func (a *Archive) ListGroupedIncidents(
+	ctx context.Context, since time.Time, allowedTenants []string, groupFindings func([]*index.Finding) []index.Row,
+) ([]*pb.Incident, error) {
+	return a.listIncidents(ctx, index.IncidentQuery{Since: since, AllowedTenants: allowedTenants, GroupFindings: groupFindings})
+}
+
+// listIncidents sets the fields of query that describe the state of a.
+func (a *Archive) listIncidents(ctx context.Context, query index.IncidentQuery) (incidents []*pb.Incident, err error) {
 	release, err := kv.AcquireSlot(ctx, a.incidentSlots)
 	if err != nil {
 		return nil, err
@@ -174,14 +186,12 @@ func (a *Archive) ListIncidents(ctx context.Context, since time.Time, allowedTen
 	if err != nil {
 		return nil, err
 	}
-	query := index.IncidentQuery{
-		Since: since, AllowedTenants: allowedTenants, Limit: limit, RemovedPosition: current.removedPosition,
-		IsFinished: func(tag uint64) bool {
-			_, isFinished := current.finishedTags.Get(tag)
-			return isFinished
-		},
-		FormatID: func(tag uint64) string { return a.store.FormatID(mark.Tag(tag)) },
+	query.RemovedPosition = current.removedPosition
+	query.IsFinished = func(tag uint64) bool {
+		_, isFinished := current.finishedTags.Get(tag)
+		return isFinished
 	}
+	query.FormatID = func(tag uint64) string { return a.store.FormatID(mark.Tag(tag)) }
 	var damagedCount uint64
 	current.traces.Reverse(func(_ uint64, summary *index.Summary) bool {
 		if len(summary.Incidents) > 0 {
@@ -192,12 +202,12 @@ func (a *Archive) ListIncidents(ctx context.Context, since time.Time, allowedTen
 		return true
 	})
 	latest, state, err := a.readIndex(ctx, current, func(indexed *index.View) (err error) {
-		damagedCount += indexed.CountDamaged(since, 0, math.MaxUint64)
+		damagedCount += indexed.CountDamaged(query.Since, 0, math.MaxUint64)
 		incidents, err = indexed.ListIncidents(ctx, query)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return incidents, newIncompleteError(damagedCount + latest.countUnindexed(state, since, 0, math.MaxUint64))
+	return incidents, newIncompleteError(damagedCount + latest.countUnindexed(state, query.Since, 0, math.MaxUint64))
 }

@@ -152,7 +152,7 @@ func TestIncidentKeysListTheTracesCounted(t *testing.T) {
 		}
 		for _, incident := range incidents {
 			key, _ := index.ParseIncidentKey(incident.GetKey())
-			if tags := s.listTags(index.Query{IncidentKey: key, VerdictSince: incident.GetFirstTime().AsTime()}, 3); len(tags) != int(incident.GetTraceCount()) {
+			if tags := s.listTags(index.Query{IncidentKeys: []uint64{key}, VerdictSince: incident.GetFirstTime().AsTime()}, 3); len(tags) != int(incident.GetTraceCount()) {
 				t.Fatalf("the key of %v lists %d traces", incident, len(tags))
 			}
 		}

@@ -204,6 +204,12 @@ type switchDirectory struct {
 	// failoverGroups is stored before switchesID.
 	failoverGroups atomic.Pointer[map[string][]string]
 	switchesID     atomic.Uint64
+	entries        atomic.Pointer[[]*pb.Switch]
+}
+
+// ListSwitches returns every switch from memory. It may lag a change by some milliseconds. The caller must not modify them.
+func (s *Store) ListSwitches() []*pb.Switch {
+	return *cmp.Or(s.switches.entries.Load(), new([]*pb.Switch))
 }
 
 // ListFailoverGroup returns the IDs of the switches whose failover_group is name, in the version of i or in a later one.
@@ -271,6 +277,7 @@ func (s *Store) loadSwitches(ctx context.Context) error {
 		}
 	}
 	s.switches.failoverGroups.Store(&failoverGroups)
+	s.switches.entries.Store(&switches)
 	s.switches.addresses.Store(&addresses)
 	s.switches.switchesID.Store(current.head.GetSwitchesId())
 	return nil

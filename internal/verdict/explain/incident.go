@@ -9,7 +9,7 @@ import (
 
 // Incident describes what the traces of one incident have in common.
 type Incident struct {
-	// Status is "denied", "dropped" or "not proven".
+	// Status is "denied", "dropped", "not proven" or, for a group, "inferred".
 	Status string
 	Tone   Tone
 	// Location is "at B" or "between A and B".
@@ -17,13 +17,24 @@ type Incident struct {
 	PacketCount     uint32
 }
 
+var unprovenWording = map[pb.InconclusiveReason]string{
+	pb.InconclusiveReason_hop_unreachable: "the switch was unreachable",
+	pb.InconclusiveReason_hop_restarted:   "the switch restarted",
+	pb.InconclusiveReason_hop_stalled:     "the switch was stalled",
+	pb.InconclusiveReason_unsampled_loss:  "the flow's counters miss packets there",
+}
+
 // DescribeIncident words incident.
 func DescribeIncident(incident *pb.Incident) Incident {
+	if incident.GetCommonCause() != nil {
+		return describeGroup(incident)
+	}
 	if cause := incident.GetUnproven(); cause != nil {
-		return Incident{
-			Status: "not proven", Tone: ToneUnproven, Location: Sanitize("at " + cause.GetSwitchId()), PacketCount: cause.GetPacketCount(),
-			Cause: "the switch was unreachable (" + cause.GetReason().String() + ")",
+		location := "at " + cause.GetSwitchId()
+		if senderID := cause.GetLastSeenSwitchId(); senderID != "" && senderID != cause.GetSwitchId() {
+			location = "between " + senderID + " and " + cause.GetSwitchId()
 		}
+		return Incident{"not proven", ToneUnproven, Sanitize(location), unprovenWording[cause.GetReason()] + " (" + cause.GetReason().String() + ")", cause.GetPacketCount()}
 	}
 	site := incident.GetSite()
 	return Incident{getSiteVerb(site), ToneLoss, FormatSiteLocation(site), FormatSiteCause(site), site.GetPacketCount()}
@@ -49,7 +60,11 @@ const MaxIncidentCount = 1000
 // LimitIncidents shortens the lists of response to limit rows, and returns a notice for each that is incomplete.
 // response must have been requested with limit + 1.
 func LimitIncidents(response *pb.ListIncidentsResponse, limit int) []string {
-	return slices.Concat(DescribeOmission(response.GetOmittedTraceCount()),
+	var notices []string
+	if response.GetIsGroupingPartial() {
+		notices = append(notices, "This period has too many loss sites to group them all, so a group may count too few traces. Choose a shorter period.")
+	}
+	return slices.Concat(notices, DescribeOmission(response.GetOmittedTraceCount()),
 		limitRows(&response.Incidents, limit, "incident"), limitRows(&response.UnreachableSwitches, limit, "unreachable switch"))
 }
 

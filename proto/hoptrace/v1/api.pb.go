@@ -1011,7 +1011,7 @@ type ListTracesRequest struct {
 	Vm        string                 `protobuf:"bytes,3,opt,name=vm,proto3" json:"vm,omitempty"`
 	Tenant    string                 `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Outcome   Outcome                `protobuf:"varint,5,opt,name=outcome,proto3,enum=hoptrace.v1.Outcome" json:"outcome,omitempty"`
-	// Traces that have this switch in a loss site, in a cause of hop_unreachable, hop_stalled or unsampled_loss, or that wait for it.
+	// Traces that have this switch in a loss site, in a cause of hop_unreachable, hop_restarted, hop_stalled or unsampled_loss, or that wait for it.
 	SwitchId    string                 `protobuf:"bytes,6,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
 	Submitter   string                 `protobuf:"bytes,7,opt,name=submitter,proto3" json:"submitter,omitempty"`
 	Since       *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=since,proto3" json:"since,omitempty"`
@@ -1550,10 +1550,11 @@ type Incident struct {
 	ExampleTraceIds []string               `protobuf:"bytes,6,rep,name=example_trace_ids,json=exampleTraceIds,proto3" json:"example_trace_ids,omitempty"`
 	// Opaque; see ListTracesRequest.incident_key.
 	Key string `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
-	// Set instead of site for hop_unreachable verdicts, with reason, switch_id and packet_count. The switch is not blamed.
+	// Set instead of site for hop_unreachable verdicts, and with group_by_cause for the other reasons that it names. It has
+	// reason, switch_id, packet_count, and last_seen_switch_id for counts that locate a loss on a link. The switch is not blamed.
 	Unproven *Uncertainty `protobuf:"bytes,8,opt,name=unproven,proto3" json:"unproven,omitempty"`
-	// Set if the incident is a group. Its site or unproven then has only what is true of all its members, and its counts have each
-	// trace and tenant once. It has times and a key only if it has members.
+	// Set if the incident is a group. Its site then has what is true of all its proven members; without any, unproven has what is true
+	// of the others. Its counts have each trace and tenant once. It has times and a key only if it has members.
 	CommonCause *CommonCause `protobuf:"bytes,180,opt,name=common_cause,json=commonCause,proto3" json:"common_cause,omitempty"`
 	// What the verdicts name: the first 10 of member_count, most traces first.
 	Members     []*Incident `protobuf:"bytes,181,rep,name=members,proto3" json:"members,omitempty"`

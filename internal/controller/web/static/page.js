@@ -5,6 +5,7 @@ const echoDelayMilliseconds = 150;
 const silenceTimeoutMilliseconds = 4000;
 const retryDelayMilliseconds = 1000;
 const probeTimeoutMilliseconds = 8000;
+const refreshDelayMilliseconds = 5000;
 const navigationTimeoutMilliseconds = 35000;
 
 // patchChildren makes the children of target equal to those of source. It keeps the elements that it can, and with them
@@ -124,6 +125,22 @@ function followProgress(container, firstTimeoutMilliseconds) {
   });
 }
 
+// refreshPeriodically replaces the content of container by that of the current page while the page is visible. It waits at
+// least four times as long as a read took, so that open pages cannot keep a controller busy.
+function refreshPeriodically(container, delayMilliseconds = refreshDelayMilliseconds) {
+  setTimeout(async () => {
+    const startTime = performance.now();
+    if (!document.hidden) {
+      const signal = AbortSignal.timeout(navigationTimeoutMilliseconds);
+      const text = await fetch(location.href, { signal }).then((response) => response.ok ? response.text() : "").catch(() => "");
+      const update = new DOMParser().parseFromString(text, "text/html").getElementById(container.id);
+      if (update) patchChildren(container, update);
+      else container.querySelector("[data-refresh-notice]").hidden = false;
+    }
+    refreshPeriodically(container, Math.max(refreshDelayMilliseconds, 4 * (performance.now() - startTime)));
+  }, delayMilliseconds);
+}
+
 // echoFlow shows in output how the server understands the flow and the conditions of form.
 function echoFlow(form, output) {
   const inputs = ["flow", "tcp_flags", "packet_size"].map((name) => form.elements[name]);
@@ -159,6 +176,7 @@ if ("reloads" in document.body.dataset) retryWhenAvailable(location.href, () => 
 document.querySelectorAll("[data-retry-probe]").forEach(resubmitWhenAvailable);
 document.querySelectorAll("[data-max-bytes]").forEach(guardForm);
 document.querySelectorAll("#progress").forEach((container) => followProgress(container, silenceTimeoutMilliseconds));
+document.querySelectorAll("[data-refreshes]").forEach((container) => refreshPeriodically(container));
 document.querySelectorAll("#flow-echo").forEach((output) => echoFlow(output.closest("form"), output));
 document.querySelectorAll(".canvas").forEach(scrollToFocus);
 document.querySelectorAll("[data-copy]").forEach(enableCopyButton);

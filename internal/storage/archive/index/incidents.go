@@ -38,6 +38,8 @@ type IncidentQuery struct {
 	IsFinished      func(tag uint64) bool
 	// FormatID returns the ID of a trace.
 	FormatID func(tag uint64) string
+	// GroupFindings, if it is set, gets up to MaxFindingCount findings, most traces first, and applies a limit in place of Limit.
+	GroupFindings func(findings []*Finding) []Row
 }
 
 type rank struct{ key, traceCount, lastTime uint64 }
@@ -69,30 +71,65 @@ type grouping struct {
 	query   IncidentQuery
 	start   uint64
 	sources []lossSource
+	// recordCount is the number of records that ranking reads.
+	recordCount int64
 	// unarchived is sorted by key.
 	unarchived []unarchivedLoss
 
-	mutex sync.Mutex // Guards ranks, which has the best incidents so far, in order.
-	ranks []rank
+	mutex sync.Mutex // Guards the fields below.
+	// ranks has the best rankLimit incidents so far, and some others. No incident after worstRank is among the best.
+	ranks     []rank
+	rankLimit int
+	worstRank rank
 }
 
-// ListIncidents returns the incidents with the most traces, and among equals the latest.
+// ListIncidents returns the incidents with the most traces, and among equals the latest. With query.GroupFindings it returns
+// the rows that this function selects, in their order.
 func (v *View) ListIncidents(ctx context.Context, query IncidentQuery) ([]*pb.Incident, error) {
 	g := &grouping{query: query, start: uint64(max(query.Since.UnixMilli(), v.head.GetExpiredTime()+1))} // Some earlier verdicts cannot be listed.
 	g.selectUnarchived(v)
-	shardBitCount := bits.Len64(uint64(g.selectSources(v) / shardRecordCount))
-	if err := runParallel(ctx, 1<<shardBitCount, func(worker *incidentWorker, shard int) error {
+	g.recordCount = g.selectSources(v)
+	if query.GroupFindings != nil {
+		return g.listRows(ctx)
+	}
+	// A key does not show its kind, so the ranking is extended until it has enough incidents of the listed kinds.
+	for rankLimit := query.Limit; ; rankLimit *= 8 {
+		if err := g.rankIncidents(ctx, rankLimit); err != nil {
+			return nil, err
+		}
+		incidents := make([]*pb.Incident, len(g.ranks))
+		err := runParallel(ctx, len(g.ranks), func(worker *incidentWorker, index int) (err error) {
+			incidents[index], err = g.buildIncident(worker, g.ranks[index].key)
+			return err
+		})
+		if incidents = slices.DeleteFunc(incidents, isListedOnlyWithGroups); err != nil || len(incidents) >= query.Limit || len(g.ranks) < rankLimit {
+			return incidents[:min(len(incidents), query.Limit)], err
+		}
+	}
+}
+
+// isListedOnlyWithGroups is true for the incidents that a client without ListIncidentsRequest.group_by_cause would take for an unreachable switch.
+func isListedOnlyWithGroups(incident *pb.Incident) bool {
+	return incident.GetUnproven() != nil && incident.GetUnproven().GetReason() != pb.InconclusiveReason_hop_unreachable
+}
+
+// rankIncidents sets ranks to the best limit incidents, in order.
+func (g *grouping) rankIncidents(ctx context.Context, limit int) error {
+	g.ranks, g.rankLimit, g.worstRank = nil, limit, rank{}
+	shardBitCount := bits.Len64(uint64(g.recordCount / shardRecordCount))
+	defer g.trimRanks()
+	return runParallel(ctx, 1<<shardBitCount, func(worker *incidentWorker, shard int) error {
 		first := uint64(shard) << (64 - shardBitCount)
 		g.rankShard(worker, first, first|math.MaxUint64>>shardBitCount)
 		return nil
-	}); err != nil {
-		return nil, err
-	}
-	incidents := make([]*pb.Incident, len(g.ranks))
-	return incidents, runParallel(ctx, len(g.ranks), func(worker *incidentWorker, index int) (err error) {
-		incidents[index], err = g.buildIncident(worker, g.ranks[index].key)
-		return err
 	})
+}
+
+func (g *grouping) trimRanks() {
+	slices.SortFunc(g.ranks, compareRanks)
+	if len(g.ranks) > g.rankLimit {
+		g.ranks, g.worstRank = g.ranks[:g.rankLimit], g.ranks[g.rankLimit]
+	}
 }
 
 // incidentWorker is the memory that one goroutine reuses.
@@ -222,9 +259,11 @@ func (g *grouping) rankShard(worker *incidentWorker, first, last uint64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for _, current := range worker.ranks {
-		if len(g.ranks) < g.query.Limit || compareRanks(current, g.ranks[len(g.ranks)-1]) < 0 {
-			index, _ := slices.BinarySearchFunc(g.ranks, current, compareRanks)
-			g.ranks = slices.Insert(g.ranks[:min(len(g.ranks), g.query.Limit-1)], index, current)
+		if compareRanks(current, g.worstRank) < 0 {
+			g.ranks = append(g.ranks, current)
+		}
+		if len(g.ranks) > 2*g.rankLimit {
+			g.trimRanks()
 		}
 	}
 }
@@ -250,7 +289,8 @@ func (t *tally) add(added loss) {
 	for index > 0 && (added.time > t.examples[index-1].time || added.time == t.examples[index-1].time && added.tag > t.examples[index-1].tag) {
 		index--
 	}
-	if index < exampleTraceCount {
+	// A trace may have several losses in a group of incidents.
+	if index < exampleTraceCount && (index == 0 || t.examples[index-1].tag != added.tag) {
 		t.examples = slices.Insert(t.examples[:min(len(t.examples), exampleTraceCount-1)], index, added)
 	}
 }
@@ -293,13 +333,18 @@ func (g *grouping) buildIncident(worker *incidentWorker, key uint64) (*pb.Incide
 	default:
 		share.Site.PacketCount = packetCount
 	}
-	incident := &pb.Incident{
-		Key: FormatIncidentKey(key), Site: share.GetSite(), Unproven: share.GetUnproven(),
-		TraceCount: uint32(min(sum.traceCount, math.MaxUint32)), TenantCount: uint32(len(sum.tenants)),
-		FirstTime: timestamppb.New(time.UnixMilli(int64(sum.firstTime))), LastTime: timestamppb.New(time.UnixMilli(int64(sum.examples[0].time))),
+	incident := &pb.Incident{Key: FormatIncidentKey(key), Site: share.GetSite(), Unproven: share.GetUnproven()}
+	g.setTotals(incident, &sum)
+	return incident, nil
+}
+
+// setTotals sets the counts of traces and tenants, the times and the examples of incident.
+func (g *grouping) setTotals(incident *pb.Incident, sum *tally) {
+	incident.TraceCount, incident.TenantCount = uint32(min(sum.traceCount, math.MaxUint32)), uint32(len(sum.tenants))
+	if sum.traceCount > 0 {
+		incident.FirstTime, incident.LastTime = timestamppb.New(time.UnixMilli(int64(sum.firstTime))), timestamppb.New(time.UnixMilli(int64(sum.examples[0].time)))
 	}
 	for _, current := range sum.examples {
 		incident.ExampleTraceIds = append(incident.ExampleTraceIds, g.query.FormatID(current.tag))
 	}
-	return incident, nil
 }

@@ -105,7 +105,7 @@ func drawQuery(random *rand.Rand, summaries []*Summary) *Query {
 			query.Outcome = summary.Outcome
 		case 8:
 			for _, share := range summary.Incidents {
-				query.IncidentKey = share.GetKey()
+				query.IncidentKeys = []uint64{share.GetKey()}
 			}
 		case 9:
 			query.Since = time.UnixMicro(summary.SubmitTime)
@@ -351,9 +351,10 @@ func TestAddVerdict(t *testing.T) {
 		"overloaded NIC": {&pb.DirectionResult{LossSites: []*pb.LossSite{newLink("a", true), newLink("b", true)}}, []string{"a", "b", "gateway"}, 1},
 		"hop":            {&pb.DirectionResult{LossSites: []*pb.LossSite{{Kind: pb.SiteKind_at_hop, SwitchId: "b", PreviousSwitchId: "a"}}}, []string{"b"}, 1},
 		"unreachable":    {newCause(pb.InconclusiveReason_hop_unreachable), []string{"b"}, 1},
-		"stalled":        {newCause(pb.InconclusiveReason_hop_stalled), []string{"b"}, 0},
-		"unsampled loss": {newCause(pb.InconclusiveReason_unsampled_loss), []string{"a", "b"}, 0},
-		"restarted":      {newCause(pb.InconclusiveReason_hop_restarted), nil, 0},
+		"stalled":        {newCause(pb.InconclusiveReason_hop_stalled), []string{"b"}, 1},
+		"unsampled loss": {newCause(pb.InconclusiveReason_unsampled_loss), []string{"a", "b"}, 1},
+		"restarted":      {newCause(pb.InconclusiveReason_hop_restarted), []string{"b"}, 1},
+		"cancelled":      {newCause(pb.InconclusiveReason_cancelled), nil, 0},
 	} {
 		summary := &Summary{}
 		AddVerdict(summary, testStartTime, &pb.Verdict{Directions: []*pb.DirectionResult{test.direction, test.direction}})

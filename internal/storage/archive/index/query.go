@@ -22,8 +22,9 @@ type Query struct {
 	// AllowedTenants, unless it is nil, has the only tenants whose traces match.
 	AllowedTenants []string
 	Outcome        pb.Outcome
-	IncidentKey    uint64
-	RunningOnly    bool
+	// IncidentKeys is sorted. A trace matches if it counts in one of those incidents.
+	IncidentKeys []uint64
+	RunningOnly  bool
 	// Since and VerdictSince are inclusive, and Until is exclusive.
 	Since, Until, VerdictSince time.Time
 	// BeforeTag is an exclusive upper bound on the tag.
@@ -51,13 +52,18 @@ func (q *Query) Matches(summary *Summary) bool {
 		q.SwitchID != "" && !slices.ContainsFunc(summary.SwitchIDs, func(id string) bool { return strings.EqualFold(id, q.SwitchID) }),
 		q.AllowedTenants != nil && !slices.Contains(q.AllowedTenants, summary.Tenant),
 		q.Outcome != pb.Outcome_outcome_unspecified && summary.Outcome != q.Outcome,
-		q.IncidentKey != 0 && findShare(summary, q.IncidentKey) == nil,
+		len(q.IncidentKeys) > 0 && !slices.ContainsFunc(summary.Incidents, q.selectsShare),
 		q.RunningOnly && summary.HasVerdict,
 		!q.VerdictSince.IsZero() && !summary.HasVerdict,
 		slices.ContainsFunc(q.NoteWords, func(word string) bool { return !containsWord(summary.NoteWords, word) }):
 		return false
 	}
 	return q.overlaps(bounds{minTag: summary.Tag, minSubmitTime: summary.SubmitTime, maxSubmitTime: summary.SubmitTime, maxVerdictTime: summary.VerdictTime})
+}
+
+func (q *Query) selectsShare(share *pb.IncidentShare) bool {
+	_, isSelected := slices.BinarySearch(q.IncidentKeys, share.GetKey())
+	return isSelected
 }
 
 // overlaps reports whether a trace within limits can match BeforeTag and the time filters.
@@ -94,8 +100,8 @@ func (q *Query) listClauses() [][]uint64 {
 			clauses = append(clauses, nicTerms)
 		}
 	}
-	if q.IncidentKey != 0 {
-		clauses = append(clauses, []uint64{q.IncidentKey})
+	if len(q.IncidentKeys) > 0 {
+		clauses = append(clauses, q.IncidentKeys)
 	}
 	for _, word := range q.NoteWords {
 		for _, indexed := range listIndexedWords(word) {

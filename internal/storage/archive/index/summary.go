@@ -69,18 +69,24 @@ func AddVerdict(summary *Summary, verdictTime time.Time, verdict *pb.Verdict) {
 
 // addUncertainty applies whatever the outcome: the packets at a dead switch may outnumber those of a proven site.
 func addUncertainty(summary *Summary, cause *pb.Uncertainty) {
+	unproven := &pb.Uncertainty{Reason: cause.GetReason(), SwitchId: cause.GetSwitchId()}
+	var key uint64
 	switch cause.GetReason() {
 	case pb.InconclusiveReason_hop_unreachable:
-		addShare(summary, &pb.IncidentShare{
-			Key: hashFields(unreachableTerm, cause.GetSwitchId()), PacketCount: cause.GetPacketCount(),
-			Unproven: &pb.Uncertainty{Reason: cause.GetReason(), SwitchId: cause.GetSwitchId()},
-		})
-		fallthrough
-	case pb.InconclusiveReason_hop_stalled:
-		summary.SwitchIDs = append(summary.SwitchIDs, cause.GetSwitchId())
+		key = hashFields(unreachableTerm, cause.GetSwitchId())
 	case pb.InconclusiveReason_unsampled_loss: // On a link, it names both ends.
-		summary.SwitchIDs = append(summary.SwitchIDs, cause.GetSwitchId(), cause.GetLastSeenSwitchId())
+		unproven.LastSeenSwitchId = cause.GetLastSeenSwitchId()
+		fallthrough
+	case pb.InconclusiveReason_hop_restarted, pb.InconclusiveReason_hop_stalled:
+		if cause.GetSwitchId() == "" {
+			return
+		}
+		key = hashFields(unprovenTerm, cause.GetReason().String(), cause.GetSwitchId(), unproven.GetLastSeenSwitchId())
+	default:
+		return
 	}
+	addShare(summary, &pb.IncidentShare{Key: key, PacketCount: cause.GetPacketCount(), Unproven: unproven})
+	summary.SwitchIDs = append(summary.SwitchIDs, unproven.GetSwitchId(), unproven.GetLastSeenSwitchId())
 }
 
 // newSiteShare groups by hop, reason and rule, or by link. All links into a NIC that discarded packets are one group.
@@ -169,6 +175,8 @@ const (
 	foldedSubmitterTerm
 	foldedSwitchTerm
 	damagedRequestTerm
+	// A run that release 0.3.0 wrote has no unprovenTerm.
+	unprovenTerm
 )
 
 func hashFields(kind termKind, fields ...string) uint64 {
