@@ -101,7 +101,7 @@ func (a *Agent) addClaim(t *trace, message *pb.Claim) *claim {
 		return nil
 	}
 	if len(t.claims.list) == 0 {
-		t.claims.checkTime = a.now() - 1
+		t.claims.checkTime = max(a.now()-1, 0)
 	}
 	*added.siblings, t.claims.list = append(*added.siblings, added), append(t.claims.list, added)
 	return added

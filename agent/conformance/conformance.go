@@ -45,6 +45,8 @@ const (
 	// Translated goes to NextSwitchID with the destination port TranslatedPort. So does its reply, with the source port
 	// restored. Only Features.Translation requires it.
 	Translated
+	// WithoutHeadroom goes to NextSwitchID on a tunnel that has no space for the 16-byte mark. Only Features.FullTunnel requires it.
+	WithoutHeadroom
 )
 
 // TranslatedPort is the destination port with which a packet of the route Translated leaves.
@@ -56,6 +58,8 @@ type Output struct {
 	IsPort bool
 	// Mark is the content of the mark's option, or nil.
 	Mark []byte
+	// OuterTTL is the TTL or hop limit of the tunnel's IP header. Only Features.CompactMarks requires it.
+	OuterTTL uint8
 	// TunnelHeader is the Geneve header with its options. Only Features.TunnelHeaders requires it.
 	TunnelHeader []byte
 	// Frame is the tenant's Ethernet frame. Only its UDP payload is compared.
@@ -66,6 +70,12 @@ type Output struct {
 type ProbeReceiver interface {
 	// SendProbeFromTunnel is SendFromTunnel with that protocol type.
 	SendProbeFromTunnel(encodedMark, frame []byte) error
+}
+
+// CompactReceiver is a Switch that reads the compact mark.
+type CompactReceiver interface {
+	// SendFromTunnelWithTTL is SendFromTunnel without a 16-byte mark, for a packet that reaches the switch with outerTTL.
+	SendFromTunnelWithTTL(outerTTL uint8, frame []byte) error
 }
 
 // Switch is a running switch with its agent. The checks call it from one goroutine.
@@ -112,6 +122,9 @@ type Features struct {
 	Translation, Fragments bool
 	// Fingerprints means that the switch keeps fingerprint rings. Without it, its statuses must not claim that.
 	Fingerprints bool
+	// CompactMarks means that the switch reads and forwards the compact mark, and is a CompactReceiver. Without it, its statuses
+	// must not claim that. FullTunnel means that the fixture also has the route WithoutHeadroom.
+	CompactMarks, FullTunnel bool
 	// LossyLogs means that logs can be lost before they reach the agent.
 	LossyLogs bool
 	// TunnelHeaders means that the fixture sets Output.TunnelHeader. CriticalOption means that the route ToTunnel also
@@ -172,6 +185,12 @@ func ListChecks(features Features) []Check {
 		{features.Fingerprints, Check{"FingerprintBurst", checkFingerprintBurst}},
 		{features.Fingerprints && features.LossyLogs, Check{"LostFingerprints", checkLostFingerprints}},
 		{!features.Fingerprints, Check{"NoFingerprints", checkNoFingerprints}},
+		{features.CompactMarks, Check{"CompactForwarding", checkCompactForwarding}},
+		{features.CompactMarks, Check{"OrdinaryTTLs", checkOrdinaryTTLs}},
+		{features.CompactMarks, Check{"CompactOutcomes", checkCompactOutcomes}},
+		{features.CompactMarks, Check{"PausedCompactWatermark", checkPausedCompactWatermark}},
+		{features.CompactMarks && features.FullTunnel, Check{"CompactKeys", checkCompactKeys}},
+		{!features.CompactMarks, Check{"NoCompactMarks", checkNoCompactMarks}},
 		{features.TunnelHeaders || features.CriticalOption, Check{"TunnelHeader", func(s *session) { checkTunnelHeader(s, features) }}},
 		{features.LossyLogs, Check{"LostLogs", checkLostLogs}},
 	} {

@@ -209,11 +209,17 @@ func makeMark(packetID int) mark.Mark {
 // requireOutput returns the mark of the next output, which must be the packet with number.
 func (s *session) requireOutput(route Route, number int) []byte {
 	s.Helper()
+	return s.receivePacket(route, number).Mark
+}
+
+// receivePacket returns the next output, which must be the packet with number.
+func (s *session) receivePacket(route Route, number int) Output {
+	s.Helper()
 	output := s.receiveOutput(fmt.Sprintf("packet %d", number))
 	if payload := extractPayload(output.Frame); output.IsPort != (route == ToPort) || !bytes.Equal(payload, buildPayload(number)) {
 		s.Fatalf("the next output has IsPort %t and the payload %x, expected packet %d of route %d", output.IsPort, payload, number, route)
 	}
-	return output.Mark
+	return output
 }
 
 func (s *session) receiveOutput(description string) Output {

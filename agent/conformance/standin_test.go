@@ -16,13 +16,15 @@ import (
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/agent/conformance"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
-	"github.com/curiocloud/hoptrace/internal/lab/protocolone"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-var standInFeatures = conformance.Features{Marking: true, Probes: true, Stalls: true, FlowCounters: true, Translation: true, Fragments: true, TunnelHeaders: true, Fingerprints: true}
+var standInFeatures = conformance.Features{
+	Marking: true, Probes: true, Stalls: true, FlowCounters: true, Translation: true, Fragments: true, TunnelHeaders: true, Fingerprints: true,
+	CompactMarks: true, FullTunnel: true,
+}
 
 // defect is a violation of the contract that a standIn has on purpose.
 type defect int
@@ -46,6 +48,12 @@ const (
 	setsReservedBit
 	// sendsEthernetProbes gives a probe the protocol type of a tenant's packet.
 	sendsEthernetProbes
+	sendsOrdinaryTTL
+	// acceptsHighTTLs takes each TTL above the range for the compact mark.
+	acceptsHighTTLs
+	// marksEqualPackets sends each packet without headroom with the compact mark.
+	marksEqualPackets
+	ignoresOuterTTL
 )
 
 // probelessDatapath accepts requests for probes, and sends none.
@@ -58,8 +66,10 @@ type filterlessConnection struct{ agent.Connection }
 
 func (c filterlessConnection) Receive() (*pb.CollectorMessage, error) {
 	message, err := c.Connection.Receive()
-	for index, request := range message.GetSubscribes() {
-		message.Subscribes[index] = protocolone.DowngradeRequest(request)
+	for _, request := range message.GetSubscribes() {
+		for _, sampler := range request.GetSamplers() {
+			sampler.Filter = nil
+		}
 	}
 	return message, err
 }
@@ -67,8 +77,9 @@ func (c filterlessConnection) Receive() (*pb.CollectorMessage, error) {
 // standIn is the lab's switch as a conformance.Switch.
 type standIn struct {
 	*vswitch.Switch
-	defect   defect
-	armAhead bool
+	defect     defect
+	armAhead   bool
+	hasOffload bool
 	// hasCriticalOption makes the switch add an option of its own.
 	hasCriticalOption bool
 	agent             *agent.Agent
@@ -105,10 +116,11 @@ func startStandIn(t *testing.T, armAhead bool, builtIn defect) *standIn {
 		conformance.ToTunnel:       {Peer: conformance.NextSwitchID, Link: pb.Link_geneve},
 		conformance.TranslatedPort: {Peer: conformance.NextSwitchID, Link: pb.Link_geneve},
 		conformance.Route(conformance.Translated.GetFlow().SourcePort): {Peer: conformance.NextSwitchID, Link: pb.Link_geneve},
-		conformance.ToPort:         {Port: conformance.DestinationPortName},
-		conformance.SilentDrop:     {Peer: "silent", Link: pb.Link_geneve},
-		conformance.FailedSend:     {Peer: "unreachable", Link: pb.Link_geneve},
-		conformance.FailedDelivery: {Port: "vm-3/eth0"},
+		conformance.WithoutHeadroom:                                    {Peer: conformance.NextSwitchID, Link: pb.Link_vxlan},
+		conformance.ToPort:                                             {Port: conformance.DestinationPortName},
+		conformance.SilentDrop:                                         {Peer: "silent", Link: pb.Link_geneve},
+		conformance.FailedSend:                                         {Peer: "unreachable", Link: pb.Link_geneve},
+		conformance.FailedDelivery:                                     {Port: "vm-3/eth0"},
 	} {
 		tables.Routes = append(tables.Routes, vswitch.Route{Network: conformance.Network, Match: matchRoute(route), NextHops: []vswitch.NextHop{nextHop}})
 	}
@@ -119,7 +131,7 @@ func startStandIn(t *testing.T, armAhead bool, builtIn defect) *standIn {
 	return s
 }
 
-func (s *standIn) Send(peer string, _ pb.Link, datagram []byte) error {
+func (s *standIn) Send(peer string, link pb.Link, datagram []byte) error {
 	if peer != conformance.NextSwitchID {
 		if s.defect == ignoresSendErrors {
 			return nil
@@ -130,7 +142,16 @@ func (s *standIn) Send(peer string, _ pb.Link, datagram []byte) error {
 	if s.defect == resetsHopIndex && tunnel.Mark != nil {
 		tunnel.Mark[1] = 1
 	}
-	s.outputs <- conformance.Output{Mark: tunnel.Mark, TunnelHeader: s.finishHeader(datagram[:len(datagram)-len(frame)], tunnel.Mark), Frame: frame}
+	var inner packet.Frame
+	err = errors.Join(err, inner.Parse(frame))
+	outerTTL := vswitch.ParseOuterTTL(frame[len(inner.Bytes):])
+	if s.defect == sendsOrdinaryTTL {
+		outerTTL = vswitch.OrdinaryTTL
+	}
+	if s.defect == marksEqualPackets && link == pb.Link_vxlan {
+		outerTTL = mark.CompactTTL
+	}
+	s.outputs <- conformance.Output{Mark: tunnel.Mark, OuterTTL: outerTTL, TunnelHeader: s.finishHeader(datagram[:len(datagram)-len(frame)], tunnel.Mark), Frame: frame}
 	return err
 }
 
@@ -205,6 +226,16 @@ func (s *standIn) SendFromTunnel(encodedMark, frame []byte) error {
 	return nil
 }
 
+func (s *standIn) SendFromTunnelWithTTL(outerTTL uint8, frame []byte) error {
+	if s.defect == acceptsHighTTLs {
+		outerTTL = min(outerTTL, mark.CompactTTL)
+	}
+	if s.defect == ignoresOuterTTL {
+		outerTTL = vswitch.OrdinaryTTL
+	}
+	return s.SendFromTunnel(nil, vswitch.AppendOuterTTL(frame, outerTTL))
+}
+
 func (s *standIn) SendFromPort(frame []byte) error {
 	return s.ReceiveFromPort(conformance.SourcePortName, frame)
 }
@@ -222,9 +253,16 @@ func (s *standIn) SetPaused(isPaused bool) error {
 }
 
 func (s *standIn) Restart() error {
+	config := agent.Config{
+		Clock: agent.NewSystemClock(), ArmPerTrace: !s.armAhead, HooksAllPackets: s.defect != hasNoFlowCounters, HasFingerprints: true, HasCompactMarks: true,
+		AcceptsProbeProtocol: true,
+	}
+	if s.hasOffload {
+		s.agent = s.StartOffloadingAgent(config, agent.New)
+		return nil
+	}
 	s.agent = s.StartAgent(func(datapath agent.Datapath) *agent.Agent {
-		config := agent.Config{Datapath: datapath, ArmPerTrace: !s.armAhead, HooksAllPackets: s.defect != hasNoFlowCounters, HasFingerprints: true, AcceptsProbeProtocol: true}
-		if s.defect == sendsNoProbes {
+		if config.Datapath = datapath; s.defect == sendsNoProbes {
 			config.Datapath = probelessDatapath{datapath}
 		}
 		if s.defect == reusesEpoch {
@@ -243,6 +281,27 @@ func TestStandInConforms(t *testing.T) {
 			t.Parallel()
 			conformance.Run(t, standInFeatures, func(t *testing.T) conformance.Switch { return startStandIn(t, armAhead, noDefect) })
 		})
+	}
+}
+
+func TestOffloadingStandInConforms(t *testing.T) {
+	features := standInFeatures
+	features.Probes, features.ForwardsProbes = false, true
+	for _, armAhead := range []bool{false, true} {
+		checks := conformance.ListChecks(features)
+		for _, check := range checks {
+			failure := runCheck(t, checks, check.Name, func(t *testing.T) *standIn {
+				target := startStandIn(t, armAhead, noDefect)
+				target.hasOffload = true
+				if err := target.Restart(); err != nil {
+					t.Fatal(err)
+				}
+				return target
+			})
+			if failure != "" {
+				t.Errorf("check %s with armAhead=%t: %s", check.Name, armAhead, failure)
+			}
+		}
 	}
 }
 
@@ -276,6 +335,8 @@ func TestChecksRejectDefects(t *testing.T) {
 		"ProbeSent": sendsNoProbes, "ProbeForwarded": sendsEthernetProbes, "ProbeRefused": noDefect, "Stall": drainsEarly, "Filter": ignoresFilters, "NoFlowCounts": noDefect,
 		"FlowCounts": countsTwice, "ProbeFlowCounts": countsTwice, "TranslatedFlowCounts": countsTwice, "FragmentFlowCounts": countsTwice, "FirstHopFlowCounts": hasNoFlowCounters,
 		"Fingerprints": countsTwice, "RequestedFingerprints": countsTwice, "PausedFingerprints": drainsEarly, "FingerprintBurst": skipsUnmarked, "NoFingerprints": noDefect,
+		"CompactForwarding": sendsOrdinaryTTL, "OrdinaryTTLs": acceptsHighTTLs, "CompactOutcomes": ignoresOuterTTL, "PausedCompactWatermark": drainsEarly,
+		"CompactKeys": marksEqualPackets, "NoCompactMarks": noDefect,
 		"PausedWatermark": drainsEarly, "FailedSend": ignoresSendErrors, "Restart": reusesEpoch, "LeaseAndRelease": reusesEpoch, "Forwarding": resetsHopIndex,
 	} {
 		if runCheck(t, checks, checkName, func(t *testing.T) *standIn { return startStandIn(t, false, builtIn) }) == "" {

@@ -21,7 +21,7 @@ func (c *traceCheck) findDiscoveryGrant(packetID int) *pb.Grant {
 	for _, grant := range c.trace.Final.GetEvidence().GetGrants() {
 		first, count := int(grant.GetPacketIds().GetFirst()), int(grant.GetPacketIds().GetCount())
 		if grant.GetIsDiscovery() && packetID >= first && packetID < first+count &&
-			(packetID >= len(c.packets) || c.packets[packetID].mark == nil || c.packets[packetID].mark.Epoch == grant.GetEpoch()) {
+			(packetID >= len(c.packets) || c.packets[packetID].mark == nil || c.packets[packetID].mark.getGrantEpoch() == grant.GetEpoch()) {
 			return grant
 		}
 	}

@@ -141,7 +141,7 @@ func (f *fixture) sendPacket(packetID int, markTime ledger.Time, state packetSta
 func (f *fixture) addEvent(switchID string, packetID int, eventTime ledger.Time, detail ledger.Detail) {
 	f.hops[switchID].AddEvent(eventTime, mark.PacketID(packetID), detail)
 	if epoch := f.getEpoch(switchID); detail.Epoch != 0 {
-		kind := (&event{Detail: &detail}).getRecordKind()
+		kind := detail.Action.GetRecordKind()
 		epoch.Records = append(epoch.Records, ledger.Record{HandoverNumber: 1, PacketID: mark.PacketID(packetID), HopIndex: detail.HopIndex, Kind: uint8(kind)})
 		epoch.Handovers[0].WatermarkRecordCount++
 	}

@@ -66,7 +66,9 @@ func newHopTruth(index *history.Index, hop *ledger.Hop) *hopTruth {
 		epoch.recordTimes = append(epoch.recordTimes, entry.Time)
 	}
 	for _, epoch := range h.epochs {
-		slices.Sort(epoch.recordTimes)
+		if slices.Sort(epoch.recordTimes); len(epoch.RecordTimes) > 0 {
+			epoch.recordTimes = slices.Clone(epoch.RecordTimes)
+		}
 		for sequence, gapTime := range epoch.GapTimes {
 			if int(sequence) < len(epoch.recordTimes) {
 				epoch.recordTimes[sequence] = gapTime
@@ -172,23 +174,25 @@ func (e *epochTruth) filterHandovers(drivers []ledger.Driver, driverID uint64) *
 	return &epochTruth{Epoch: filtered, recordTimes: e.recordTimes}
 }
 
-// getRecordKind returns the kind of the record that the agent makes for e.
-func (e *event) getRecordKind() pb.EventKind {
-	switch e.Action {
-	case ledger.Marked, ledger.Arrived:
-		return pb.EventKind_arrive
-	case ledger.Sent, ledger.Delivered, ledger.Withheld:
-		return pb.EventKind_leave
-	default:
-		return pb.EventKind_error
-	}
-}
-
 // getHandoverTime returns when the record of e first left its switch, or never.
 func (e *event) getHandoverTime(packetID int) ledger.Time {
 	if e.Epoch == 0 {
 		return never
 	}
 	epoch := e.hop.findEpoch(e.Epoch)
-	return epoch.getHandoverTime(epoch.findSequence(packetID, e.HopIndex, e.getRecordKind()))
+	return epoch.getHandoverTime(epoch.findSequence(packetID, e.HopIndex, e.Action.GetRecordKind()))
+}
+
+// getGrantEpoch returns the epoch that marked the packet of e, a Marked event. That of a deferred event whose record was never
+// handed over is the last one that got a grant.
+func (e *event) getGrantEpoch() uint64 {
+	if e.Epoch != 0 || !e.IsDeferred {
+		return e.Epoch
+	}
+	for _, request := range slices.Backward(e.hop.SamplerRequests) {
+		if request.Time <= e.time && request.Epoch != 0 && e.hop.findRestart(request.Time) >= e.time {
+			return request.Epoch
+		}
+	}
+	return 0
 }

@@ -112,9 +112,9 @@ func (c *traceCheck) checkVisitEvidence(packet *packetTruth, packetID int, arriv
 	if dropped.Epoch == 0 {
 		decisive = arrival
 	}
-	sequence := epoch.findSequence(packetID, decisive.HopIndex, decisive.getRecordKind())
+	sequence := epoch.findSequence(packetID, decisive.HopIndex, decisive.Action.GetRecordKind())
 	if epoch.getHandoverTime(sequence) > byTime {
-		return fmt.Errorf("the hop had not handed over its %s record", decisive.getRecordKind())
+		return fmt.Errorf("the hop had not handed over its %s record", decisive.Action.GetRecordKind())
 	}
 	watermark := epoch.findPassedWatermark(reachTime.Add(-tolerance), sequence+1, byTime)
 	if watermark == nil || dropped.time > byTime {

@@ -135,7 +135,7 @@ func (c *traceCheck) hadExhaustedSampler(reply bool) bool {
 	for _, grant := range c.trace.Final.GetEvidence().GetGrants() {
 		key := samplerKey{grant.GetOriginIndex(), grant.GetEpoch()}
 		for offset := range grant.GetPacketIds().GetCount() {
-			if packet := c.getPacket(int(grant.GetPacketIds().GetFirst()+offset), reply); packet != nil && packet.mark.Epoch == key.epoch {
+			if packet := c.getPacket(int(grant.GetPacketIds().GetFirst()+offset), reply); packet != nil && packet.mark.getGrantEpoch() == key.epoch {
 				marksBySampler[key] = append(marksBySampler[key], packet.mark)
 			}
 		}

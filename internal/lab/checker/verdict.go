@@ -180,7 +180,7 @@ func (c *traceCheck) hasRecordInEvidence(packetID int, reply bool) bool {
 		if e.Epoch == 0 {
 			return false
 		}
-		sequence := e.hop.findEpoch(e.Epoch).findSequence(packetID, e.HopIndex, e.getRecordKind())
+		sequence := e.hop.findEpoch(e.Epoch).findSequence(packetID, e.HopIndex, e.Action.GetRecordKind())
 		return slices.ContainsFunc(c.trace.Final.GetEvidence().GetEpochs(), func(epoch *pb.EpochEvidence) bool {
 			return epoch.GetSwitchId() == e.hop.SwitchID && epoch.GetEpoch() == e.Epoch && slices.ContainsFunc(epoch.GetSequences(), func(stored *pb.Range) bool {
 				return int(stored.GetFirst()) <= sequence && sequence < int(stored.GetFirst())+int(stored.GetCount())
@@ -253,7 +253,7 @@ func (c *traceCheck) checkGraph(direction *pb.DirectionResult) error {
 	for _, node := range nodes {
 		if err := errors.Join(
 			checkCount("arrived_count", node.GetArrivedCount(), countAt(node, func(_ *packetTruth, e *event) bool { return e.isArrival() })),
-			checkCount("left_count", node.GetLeftCount(), countAt(node, func(_ *packetTruth, e *event) bool { return e.getRecordKind() == pb.EventKind_leave })),
+			checkCount("left_count", node.GetLeftCount(), countAt(node, func(_ *packetTruth, e *event) bool { return e.Action.GetRecordKind() == pb.EventKind_leave })),
 			checkCount("lost_count", node.GetLostCount(), countAt(node, func(_ *packetTruth, e *event) bool { return e.Action == ledger.Dropped })),
 			checkCount("delivered_count", node.GetDeliveredCount(), countAt(node, func(_ *packetTruth, e *event) bool { return e.Action == ledger.Delivered })),
 		); err != nil {
@@ -267,7 +267,7 @@ func (c *traceCheck) checkGraph(direction *pb.DirectionResult) error {
 		from, to := nodes[edge.GetFromNodeIndex()], nodes[edge.GetToNodeIndex()]
 		if err := errors.Join(
 			checkCount("sent_count", edge.GetSentCount(), countAt(from, func(_ *packetTruth, e *event) bool {
-				return (e.Peer == to.GetSwitchId() || e.Receiver == to.GetSwitchId()) && e.getRecordKind() == pb.EventKind_leave
+				return (e.Peer == to.GetSwitchId() || e.Receiver == to.GetSwitchId()) && e.Action.GetRecordKind() == pb.EventKind_leave
 			})),
 			checkCount("arrived_count", edge.GetArrivedCount(), countAt(to, func(_ *packetTruth, e *event) bool { return e.isArrival() && e.Peer == from.GetSwitchId() })),
 			checkCount("lost_count", edge.GetLostCount(), countAt(from, func(p *packetTruth, e *event) bool {

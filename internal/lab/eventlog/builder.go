@@ -67,6 +67,7 @@ type Builder struct {
 	hops         []*ledger.Hop
 	flows        []*ledger.FlowCounts
 	flowsByPoint map[vswitch.FlowPoint]*ledger.FlowCounts
+	deferredHops map[*ledger.Hop]*deferredHop
 }
 
 type switchState struct {
@@ -77,11 +78,16 @@ type switchState struct {
 	finishedCounts, counts Counts
 }
 
-// Build returns the ledger so far. Its hops and flows change with later events.
+// Build returns the ledger so far. Its hops and flows may change with later events.
 func (b *Builder) Build() ledger.Ledger {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	built := ledger.Ledger{Hops: slices.Clone(b.hops), Flows: slices.Clone(b.flows)}
+	for index, hop := range built.Hops {
+		if deferred := b.deferredHops[hop]; deferred != nil {
+			built.Hops[index] = deferred.joinRecords(hop)
+		}
+	}
 	for _, state := range b.switchOrder {
 		totals, result := state.finishedCounts.combine(state.counts), state.Switch
 		result.ReceiveDropCount, result.PeakBufferBytes, result.AlteredCount = totals.ReceiveDropCount, totals.PeakBufferBytes, totals.AlteredCount
@@ -108,7 +114,13 @@ func (b *Builder) Record(event vswitch.Event) {
 	detail := describeEvent(&event)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.ensureHop(b.ensureSwitch(event.Switch), event.Tag).AddEvent(ledger.Time(event.Time), event.PacketID, detail)
+	hop := b.ensureHop(b.ensureSwitch(event.Switch), event.Tag)
+	if hop.AddEvent(ledger.Time(event.Time), event.PacketID, detail); !event.IsDeferred {
+		return
+	}
+	if arrivals := b.ensureDeferredHop(hop).arrivals; detail.Action == ledger.Arrived && detail.IsCompact {
+		arrivals[event.Fingerprint] = append(arrivals[event.Fingerprint], packetVisit{event.PacketID, event.HopIndex})
+	}
 }
 
 // CountPacket counts one packet of period at point.
@@ -138,7 +150,7 @@ var countedActions = map[vswitch.EventKind]ledger.Action{
 
 func describeEvent(event *vswitch.Event) ledger.Detail {
 	detail := ledger.Detail{
-		HopIndex: event.HopIndex, Peer: event.Peer, Receiver: event.Receiver, Epoch: event.Epoch,
+		HopIndex: event.HopIndex, Peer: event.Peer, Receiver: event.Receiver, Epoch: event.Epoch, IsDeferred: event.IsDeferred,
 		FragmentOffset: event.FragmentOffset, FragmentLength: event.FragmentLength,
 		Reason: event.Reason, RuleID: event.RuleID, RuleGroup: event.RuleGroup, Queue: event.Queue, MTU: event.MTU,
 	}
@@ -147,9 +159,9 @@ func describeEvent(event *vswitch.Event) ledger.Detail {
 	case event.Kind == vswitch.EventMarked, event.Kind == vswitch.EventArrived && isFromPort:
 		detail.Action, detail.Reply, detail.HookDuration = ledger.Marked, event.FlowID.IsReply(), event.HookDuration
 	case event.Kind == vswitch.EventArrived:
-		detail.Action, detail.MarkMissing = ledger.Arrived, event.Mark != vswitch.MarkIntact
+		detail.Action, detail.MarkMissing, detail.IsCompact = ledger.Arrived, !event.Mark.IsValid(), event.Mark == vswitch.MarkCompact
 	case event.Kind == vswitch.EventSent:
-		detail.Action, detail.MarkMissing = ledger.Sent, event.Mark != vswitch.MarkIntact
+		detail.Action, detail.MarkMissing, detail.IsCompact = ledger.Sent, !event.Mark.IsValid(), event.Mark == vswitch.MarkCompact
 	case event.Kind == vswitch.EventDelivered:
 		detail.Action = ledger.Delivered
 	case event.Kind == vswitch.EventWithheld:
@@ -191,6 +203,7 @@ func (b *Builder) RecordTracer(event *TracerEvent) {
 	case ArmingConfirmed:
 		b.ensureHop(state, event.Tag).AddStatus(eventTime, &pb.HopStatus{State: pb.ArmState_armed, Epoch: event.Epoch})
 	case BatchSent:
+		b.addCompactRecords(b.ensureHop(state, event.Tag), event.Batch)
 		b.ensureHop(state, event.Tag).AddBatch(eventTime, event.Collector, event.Batch, func(time.Duration) ledger.Time { return ledger.Time(event.WatermarkTime) })
 	case WorkerStalled:
 		state.Stalls = append(state.Stalls, ledger.Stall{Start: eventTime.Add(-event.Duration), End: eventTime})

@@ -203,7 +203,7 @@ func TestReadFileRejectsAnotherVersionAndATruncatedFile(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, damaged := range [][]byte{data[:len(data)-1], data[:3], slices.Concat(data[:7], []byte{3}, data[8:])} {
+	for _, damaged := range [][]byte{data[:len(data)-1], data[:3], slices.Concat(data[:7], []byte{data[7] + 1}, data[8:])} {
 		path := t.TempDir() + "/damaged.events"
 		if err := os.WriteFile(path, damaged, 0o600); err != nil {
 			t.Fatal(err)

@@ -21,7 +21,7 @@ import (
 //
 // A count is the index of a vswitch.FlowPoint, a period, and one byte that the writer increments in place.
 const (
-	fileMagic           = "HTEVNT\x00\x02"
+	fileMagic           = "HTEVNT\x00\x03"
 	committedSizeOffset = 8
 	headerSize          = 16
 	fileExtension       = ".events"
@@ -99,6 +99,7 @@ func (c *codec) codeEventTime(value *time.Duration) {
 // extractContext returns event without the fields that codePacket stores.
 func extractContext(event vswitch.Event) vswitch.Event {
 	event.Time, event.PacketID, event.Size, event.Flow.SourcePort, event.Flow.DestinationPort = 0, 0, 0, 0, 0
+	event.Fingerprint = 0
 	return event
 }
 
@@ -106,6 +107,7 @@ func (c *codec) codePacket(event *vswitch.Event) {
 	c.codeEventTime(&event.Time)
 	codeNumber(c, &event.PacketID)
 	codeNumber(c, &event.Size)
+	codeNumber(c, &event.Fingerprint)
 	codeNumber(c, &event.Flow.SourcePort)
 	codeNumber(c, &event.Flow.DestinationPort)
 }
@@ -157,7 +159,7 @@ func (c *codec) codeTracer(event *TracerEvent) {
 
 // codeBatch only reads batch when it encodes, because a copy of the batch may be on its way to a collector.
 func (c *codec) codeBatch(batch *pb.RecordBatch) {
-	for _, column := range [...]*[]uint32{&batch.SequenceDeltas, &batch.PacketIds, &batch.EventIndexes} {
+	for _, column := range [...]*[]uint32{&batch.SequenceDeltas, &batch.PacketIds, &batch.EventIndexes, &batch.Fingerprints} {
 		for row := range codeLength(c, column) {
 			codeNumber(c, &(*column)[row])
 		}

@@ -83,6 +83,10 @@ const (
 	SkewClock Kind = "skew_clock"
 	// UseProtocol1 makes the agent exchange only what agent protocol 1 has.
 	UseProtocol1 Kind = "use_protocol_1"
+	// UseOffload gives the agent a datapath that marks and counts by itself and calls the hooks afterwards, as the Linux agent's does.
+	UseOffload Kind = "use_offload"
+	// OmitCompactMarks makes the agent neither send nor accept compact marks, as one of release 0.3.0 does.
+	OmitCompactMarks Kind = "omit_compact_marks"
 )
 
 // MaxClockRateErrorPPM is the largest rate error of a clock, in parts per million, that the tracer tolerates.
@@ -98,7 +102,7 @@ var Kinds = []Kind{
 	DelayRequests, ReorderRequests, DuplicateRequests, ReplayRequests, LoseRequests,
 	DelayStatuses, ReorderStatuses, DuplicateStatuses, ReplayStatuses, LoseStatuses,
 	Partition, PartitionToCollectors, PartitionFromCollectors,
-	RestartAgent, StopAgent, StopSwitch, PauseSwitch, StallDatapath, LimitBuffers, SkewClock, UseProtocol1,
+	RestartAgent, StopAgent, StopSwitch, PauseSwitch, StallDatapath, LimitBuffers, SkewClock, UseOffload, UseProtocol1, OmitCompactMarks,
 }
 
 // Fault is one tracer fault. Its times are lab times.
@@ -174,7 +178,9 @@ func (f *Fault) BlocksAllCollectors() bool {
 }
 
 // ConfiguresAgent reports whether k applies to each agent that starts while the fault is active.
-func (k Kind) ConfiguresAgent() bool { return k == LimitBuffers || k == SkewClock || k == UseProtocol1 }
+func (k Kind) ConfiguresAgent() bool {
+	return slices.Contains([]Kind{LimitBuffers, SkewClock, UseProtocol1, UseOffload, OmitCompactMarks}, k)
+}
 
 // EndTime returns End, or Forever if f has no end.
 func (f *Fault) EndTime() time.Duration {

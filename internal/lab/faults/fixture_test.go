@@ -57,6 +57,13 @@ func (f *fixture) StartAgent(newAgent func(agent.Datapath) *agent.Agent) *agent.
 	return started
 }
 
+func (f *fixture) StartOffloadingAgent(config agent.Config, newAgent func(agent.Config) *agent.Agent) *agent.Agent {
+	return f.StartAgent(func(datapath agent.Datapath) *agent.Agent {
+		config.Datapath = datapath
+		return newAgent(config)
+	})
+}
+
 func (f *fixture) CloseAgent() { f.getAgent().Close() }
 func (*fixture) StopAgent()    {}
 func (f *fixture) SetForwarding(isForwarding bool) {

@@ -14,6 +14,7 @@ import (
 // Switch is the part of a stand-in switch that an Injector controls.
 type Switch interface {
 	StartAgent(newAgent func(agent.Datapath) *agent.Agent) *agent.Agent
+	StartOffloadingAgent(config agent.Config, newAgent func(agent.Config) *agent.Agent) *agent.Agent
 	CloseAgent()
 	StopAgent()
 	SetForwarding(isForwarding bool)
@@ -266,24 +267,38 @@ func (i *Injector) startAgent(settings AgentSettings, datapathUptime time.Durati
 		started.protocol1, datapathUptime = &protocol1Filter{rates: map[samplerKey]float64{}}, 0
 	}
 	i.record(eventlog.TracerEvent{Kind: eventlog.AgentStarted})
-	started.agent = i.target.StartAgent(func(datapath agent.Datapath) *agent.Agent {
-		started.Datapath = datapath
-		config := i.config.Agent
-		config.Datapath, config.Clock, config.HooksAllPackets = started, started.clock, true
-		config.ReportsDeliveriesFirst, config.DatapathUptime = !settings.UsesProtocol1, datapathUptime
-		config.CountsPrefixes, config.HasFingerprints = !settings.UsesProtocol1, !settings.UsesProtocol1
-		config.KeepsUnmarkedVisits = !settings.UsesProtocol1
-		config.AcceptsProbeProtocol = !settings.UsesProtocol1
-		config.MaxBufferBytes = cmp.Or(settings.MaxBufferBytes, config.MaxBufferBytes)
-		config.MaxTraceRecordCount = cmp.Or(settings.MaxTraceRecordCount, config.MaxTraceRecordCount)
-		if settings.UsesProtocol1 {
-			config.Signer = nil
-		}
-		return agent.New(config)
-	})
+	config := settings.applyTo(i.config.Agent)
+	config.Clock, config.DatapathUptime = started.clock, datapathUptime
+	if settings.UsesOffload && !settings.UsesProtocol1 {
+		started.agent = i.target.StartOffloadingAgent(config, func(config agent.Config) *agent.Agent {
+			started.Datapath, config.Datapath = config.Datapath, probeRefuser{started}
+			return agent.New(config)
+		})
+	} else {
+		started.agent = i.target.StartAgent(func(datapath agent.Datapath) *agent.Agent {
+			started.Datapath, config.Datapath = datapath, started
+			return agent.New(config)
+		})
+	}
 	i.linkMutex.Lock()
 	i.current = started
 	i.linkMutex.Unlock()
+}
+
+// sendsCompactMarks is off until the collectors claim compact marks.
+const sendsCompactMarks = false
+
+// applyTo returns config with the limits and the capabilities of an agent with s.
+func (s *AgentSettings) applyTo(config agent.Config) agent.Config {
+	config.MaxBufferBytes = cmp.Or(s.MaxBufferBytes, config.MaxBufferBytes)
+	config.MaxTraceRecordCount = cmp.Or(s.MaxTraceRecordCount, config.MaxTraceRecordCount)
+	if config.HooksAllPackets = true; s.UsesProtocol1 {
+		config.Signer = nil
+		return config
+	}
+	config.ReportsDeliveriesFirst, config.CountsPrefixes, config.HasFingerprints = true, true, true
+	config.KeepsUnmarkedVisits, config.AcceptsProbeProtocol, config.HasCompactMarks = true, true, sendsCompactMarks && !s.OmitsCompactMarks
+	return config
 }
 
 func (i *Injector) stopAgent() {

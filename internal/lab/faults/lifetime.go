@@ -21,6 +21,12 @@ type lifetime struct {
 	sentRecordCount atomic.Uint64
 }
 
+// probeRefuser is the lifetime of an agent whose datapath sends no probes.
+type probeRefuser struct{ *lifetime }
+
+// RefusesProbes implements agent.ProbeRefuser.
+func (probeRefuser) RefusesProbes() {}
+
 // InstallRule passes rule to the datapath after the arming delay of its tag.
 func (l *lifetime) InstallRule(rule agent.Rule, done func(error)) {
 	event := describeRule(eventlog.RuleRequested, rule)

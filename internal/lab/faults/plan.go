@@ -150,7 +150,8 @@ type AgentSettings struct {
 	MaxBufferBytes, MaxTraceRecordCount int
 	ClockOffset                         time.Duration
 	ClockRateErrorPPM                   float64
-	UsesProtocol1                       bool
+	UsesProtocol1, UsesOffload          bool
+	OmitsCompactMarks                   bool
 }
 
 // ComputeAgentSettings returns the settings of an agent that starts at now. A later fault overrides an earlier one.
@@ -167,6 +168,10 @@ func (p *Plan) ComputeAgentSettings(now time.Duration) AgentSettings {
 			settings.MaxTraceRecordCount = cmp.Or(fault.MaxTraceRecordCount, settings.MaxTraceRecordCount)
 		case UseProtocol1:
 			settings.UsesProtocol1 = true
+		case UseOffload:
+			settings.UsesOffload = true
+		case OmitCompactMarks:
+			settings.OmitsCompactMarks = true
 		case SkewClock:
 			settings.ClockOffset, settings.ClockRateErrorPPM = fault.ClockOffset, fault.ClockRateErrorPPM
 			if fault.RandomizeClock {
@@ -186,7 +191,7 @@ func (p *Plan) AffectsTag(fault *Fault, tag mark.Tag) bool {
 		if fault.StandingRuleOnly {
 			tag = StandingTag
 		}
-	case LimitBuffers, SkewClock, UseProtocol1:
+	case LimitBuffers, SkewClock, UseProtocol1, UseOffload, OmitCompactMarks:
 		tag = StandingTag
 	case DelayRecords, DelayRequests, DelayStatuses, HoldRecords:
 	default:

@@ -21,6 +21,8 @@ type Epoch struct {
 	// GapTimes has, by sequence number, the end of each gap of an agent that does not number its records in the order
 	// of time. The agent for Open vSwitch declares a gap only when it has timed out waiting for a packet's messages.
 	GapTimes map[uint32]Time `json:"gap_times,omitempty"`
+	// RecordTimes is set, by sequence number, if the hop has deferred events. Otherwise the epoch's events are its records, in the order of time.
+	RecordTimes []Time `json:"record_times,omitempty"`
 }
 
 // Handover is one record batch that left the switch.
@@ -48,12 +50,15 @@ type Record struct {
 	HandoverNumber uint32
 	PacketID       mark.PacketID
 	HopIndex       uint8
-	// Kind is a pb.EventKind, or GapKind.
+	// Kind is a pb.EventKind, GapKind or ForeignKind.
 	Kind uint8
 }
 
 // GapKind is the Kind of a record that the agent discarded and declared in a gap.
 const GapKind = 0xFF
+
+// ForeignKind is the Kind of a record of a compact visit whose packet is not of this trace.
+const ForeignKind = 0xFE
 
 // AddSubscribe records that the driver with driverID in collector subscribed at requestTime.
 func (h *Hop) AddSubscribe(requestTime Time, collector string, driverID uint64) {

@@ -51,6 +51,18 @@ const (
 	LateGap Action = "gap"
 )
 
+// GetRecordKind returns the kind of the record that an agent makes for a.
+func (a Action) GetRecordKind() pb.EventKind {
+	switch a {
+	case Marked, Arrived:
+		return pb.EventKind_arrive
+	case Sent, Delivered, Withheld:
+		return pb.EventKind_leave
+	default:
+		return pb.EventKind_error
+	}
+}
+
 // Detail is the part of an Event that many packets share. It is comparable.
 type Detail struct {
 	Action Action `json:"action"`
@@ -64,8 +76,11 @@ type Detail struct {
 	// HookDuration is set with Marked: the packet was marked at most this long before the event's time, rounded down
 	// to milliseconds. It is not 0 only if the switch was held up while it marked the packet.
 	HookDuration time.Duration `json:"hook_duration,omitempty"`
-	// MarkMissing is set with Arrived and Sent if the tunnel header held no valid mark.
+	// MarkMissing is set with Arrived and Sent if the packet had no valid mark, and IsCompact if it had the compact one.
 	MarkMissing bool `json:"mark_missing,omitempty"`
+	IsCompact   bool `json:"is_compact,omitempty"`
+	// IsDeferred is set if the agent decided only afterwards whether to log the event. Epoch is then set only if the record was handed over.
+	IsDeferred bool `json:"is_deferred,omitempty"`
 	// Epoch is the epoch in which the agent numbered a record for this event, or 0 if it made no record.
 	Epoch uint64 `json:"epoch,omitempty"`
 	// The range of the original IP payload. A FragmentLength of 0 extends to its end.

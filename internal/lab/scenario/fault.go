@@ -258,7 +258,7 @@ func buildKindRules() map[Kind]kindRule {
 			keys += "peers"
 		case "limit":
 			keys += "max_buffer_bytes max_trace_record_count"
-		case "use":
+		case "use", "omit":
 		case "skew":
 			keys += "offset rate_error_ppm randomize"
 		default:

@@ -7,7 +7,6 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
-	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // leadTime is how long a flow runs before its first trace.
@@ -136,7 +135,7 @@ func (f *runningFlow) addPath(path history.Path) {
 func (f *Flow) losesMark(fromID, toID string) bool {
 	for _, route := range f.listRoutes() {
 		for index, stage := range route.stages[:len(route.stages)-1] {
-			if (stage.Link == pb.Link_vxlan || stage.HasNoHeadroom) && slices.Contains(stage.SwitchIDs, fromID) &&
+			if stage.ResetsTTL && stage.lacksSpaceForMark() && slices.Contains(stage.SwitchIDs, fromID) &&
 				slices.Contains(route.stages[index+1].SwitchIDs, toID) {
 				return true
 			}

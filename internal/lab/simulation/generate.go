@@ -33,6 +33,8 @@ type Series struct {
 	FullSize bool
 	// AttachmentFaults gives each schedule one flow, and adds faults between a verdict and the end of its attachment period.
 	AttachmentFaults bool
+	// CompactLinks makes most links plain VXLAN or leaves them no headroom, and adds the faults of compact marks.
+	CompactLinks bool
 	// Situation, if set, is one of situationNames that every schedule has, or anySituation for up to three of them.
 	Situation string
 }
@@ -74,6 +76,9 @@ func (s Series) Generate(seed uint64) *Schedule {
 		}
 	} else if s.Situation != "" {
 		g.addSituation(s.Situation)
+	}
+	if s.CompactLinks {
+		g.addCompactLinks()
 	}
 	g.removeConflictingFaults()
 	g.sortTraces()
@@ -186,6 +191,7 @@ func (g *generator) drawRoute(f *Flow) []Stage {
 			stage.Link = pb.Link_vxlan
 		}
 		stage.HasNoHeadroom = f.Sizes == nil && g.drawChance(0.005)
+		stage.ResetsTTL = stage.lacksSpaceForMark()
 		if g.drawChance(0.02) {
 			stage.DenyRule = choose(g, defaultDenyRule, "deny-443")
 		}

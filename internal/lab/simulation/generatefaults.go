@@ -14,6 +14,11 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// drawnKinds are the tracer faults that any schedule may have. A situation adds agents without compact marks.
+var drawnKinds = slices.DeleteFunc(slices.Clone(faults.Kinds), func(kind faults.Kind) bool {
+	return kind == faults.UseProtocol1 || kind == faults.OmitCompactMarks
+})
+
 // drawPathSwitchID returns a switch on a route of f.
 func (g *generator) drawPathSwitchID(f *Flow) string {
 	routes := f.listRoutes()
@@ -144,7 +149,7 @@ func (g *generator) drawTarget() (*Trace, string) {
 func (g *generator) addTracerFault(drawStart func(*Trace) time.Duration) {
 	trace, switchID := g.drawTarget()
 	fault := &faults.Fault{
-		ID: fmt.Sprint("tracer-", len(g.TracerFaults)), Kind: choose(g, faults.Kinds...), Switches: []string{switchID}, Start: drawStart(trace),
+		ID: fmt.Sprint("tracer-", len(g.TracerFaults)), Kind: choose(g, drawnKinds...), Switches: []string{switchID}, Start: drawStart(trace),
 		Probability: choose(g, 0, 0, 0.5, 0.2),
 	}
 	if g.drawChance(0.25) {

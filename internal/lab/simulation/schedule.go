@@ -79,15 +79,20 @@ type Flow struct {
 // branches in between.
 type Stage struct {
 	SwitchIDs []string `json:"switch_ids"`
-	// Link and HasNoHeadroom describe the tunnels to the next stage. Without headroom, a mark exceeds their MTU.
+	// Link, HasNoHeadroom and ResetsTTL describe the tunnels to the next stage, in both directions. Without headroom, a
+	// 16-byte mark exceeds their MTU. An underlay that resets the TTL removes the compact mark.
 	Link          pb.Link `json:"link"`
 	HasNoHeadroom bool    `json:"has_no_headroom,omitempty"`
+	ResetsTTL     bool    `json:"resets_ttl,omitempty"`
 	HasSourceNAT  bool    `json:"has_source_nat,omitempty"`
 	// StandbyID, if set, is a hinted switch with the tables of the first of SwitchIDs. Only a takeover sends it packets.
 	StandbyID string `json:"standby_id,omitempty"`
 	// DenyRule, if set, denies the forward packets: by that rule, or by no allow rule if it is "default".
 	DenyRule string `json:"deny_rule,omitempty"`
 }
+
+// lacksSpaceForMark reports whether the tunnels to the next stage cannot carry a 16-byte mark.
+func (s *Stage) lacksSpaceForMark() bool { return s.Link == pb.Link_vxlan || s.HasNoHeadroom }
 
 // RouteChange is a reroute, and a migration of each VM whose switch differs in Route.
 type RouteChange struct {

@@ -132,6 +132,8 @@ func (f *Flow) addSimplifications(edits *editList) {
 	addRemovals(edits, &f.Sizes)
 	for index := range f.Route {
 		addReset(edits, &f.Route[index].HasSourceNAT, false)
+		addReset(edits, &f.Route[index].ResetsTTL, false)
+		addReset(edits, &f.Route[index].HasNoHeadroom, false)
 		addReset(edits, &f.Route[index].DenyRule, "")
 		addReset(edits, &f.Route[index].Link, defaultStage.Link)
 		// The stage before the last stays, because it may be a load balancer or keep two visits of a switch apart.

@@ -97,7 +97,7 @@ func TestRunIsDeterministic(t *testing.T) {
 }
 
 func TestGenerateUsesEveryTracerFault(t *testing.T) {
-	missingKinds := slices.Clone(faults.Kinds)
+	missingKinds := slices.Clone(drawnKinds)
 	for seed := range uint64(300) {
 		for _, fault := range (Series{}).Generate(seed).TracerFaults {
 			missingKinds = slices.DeleteFunc(missingKinds, func(kind faults.Kind) bool { return kind == fault.Kind })

@@ -34,7 +34,12 @@ var situations = map[string]func(g *generator, f *Flow, trace *Trace){
 	"recovering_link":   (*generator).addRecoveringLink,
 	"address_takeover":  (*generator).addAddressTakeover,
 	"collector_outage":  (*generator).addCollectorOutage,
-	"protocol_1":        (*generator).addProtocol1Agents,
+	"offload":           (*generator).addOffload,
+	"mixed_releases":    (*generator).addMixedReleases,
+	"ttl_reset":         (*generator).addTTLReset,
+	"false_marks":       (*generator).addFalseMarks,
+	"retransmissions":   (*generator).addRetransmissions,
+	"late_claims":       (*generator).addLateClaims,
 	"dead_switch":       (*generator).addDeadSwitch,
 	"packet_filter":     (*generator).addPacketFilter,
 	"wait_for_loss":     (*generator).addWaitForLoss,
@@ -276,10 +281,6 @@ func (g *generator) addCollectorOutage(_ *Flow, trace *Trace) {
 		fault.Node = formatCollectorName(index)
 		g.NodeFaults = append(g.NodeFaults, fault)
 	}
-}
-
-func (g *generator) addProtocol1Agents(*Flow, *Trace) {
-	g.injectTracerFault(faults.Fault{Kind: faults.UseProtocol1, Probability: choose(g, 0.3, 0.5, 1)})
 }
 
 // addDeadSwitch stops a switch for good. Its host answers nothing, or refuses connections.

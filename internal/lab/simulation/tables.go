@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
 )
@@ -168,6 +169,22 @@ func (w *world) installRoute(r flowRoute) {
 		}
 		if stage.StandbyID != "" {
 			mustApply(w.getNode(stage.StandbyID).vswitch.Apply(r.buildTables(stageIndex, 0)))
+		}
+		if stage.ResetsTTL && stageIndex+1 < len(r.stages) {
+			w.resetTTL(r.ID, stage.SwitchIDs, r.stages[stageIndex+1].SwitchIDs)
+			w.resetTTL(r.ID.Reply(), r.stages[stageIndex+1].SwitchIDs, stage.SwitchIDs)
+		}
+	}
+}
+
+// resetTTL makes the underlay reset the TTL of the packets of flowID from each of senderIDs to each of receiverIDs.
+func (w *world) resetTTL(flowID packet.FlowID, senderIDs, receiverIDs []string) {
+	for _, senderID := range senderIDs {
+		for _, receiverID := range receiverIDs {
+			mustApply(w.getNode(senderID).vswitch.InjectFault(vswitch.Fault{
+				ID: fmt.Sprint("underlay-", flowID, "-", receiverID), Kind: vswitch.FaultResetTTL, OnLink: true, Probability: 1,
+				Flows: []packet.FlowID{flowID}, NextHop: receiverID,
+			}))
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 type datapath struct {
 	owner     *Switch
 	agent     *agent.Agent // Set before the datapath becomes Switch.datapath.
+	offload   *offload     // Nil if the switch calls the hooks for every packet.
 	isRetired atomic.Bool
 
 	// Guarded by owner.mutex.
@@ -56,7 +57,12 @@ func (d *datapath) InstallRule(rule agent.Rule, done func(error)) {
 		err = fmt.Errorf("switch %s has replaced this agent", s.config.ID)
 	case d.ruleCount >= s.maxRuleCount:
 		err = fmt.Errorf("rule table is full: it holds %d rules, and the maximum is %d", d.ruleCount, s.maxRuleCount)
+	case d.offload != nil && rule.Probe:
+		err = errCannotProbe
 	default:
+		if d.offload != nil {
+			d.offload.addRule(rule)
+		}
 		if d.countRuleLocked(&rule, 1); s.datapath != d {
 			d.pendingInstalls = append(d.pendingInstalls, done)
 			s.mutex.Unlock()
@@ -68,6 +74,9 @@ func (d *datapath) InstallRule(rule agent.Rule, done func(error)) {
 }
 
 func (d *datapath) RemoveRule(rule agent.Rule) {
+	if d.offload != nil {
+		d.offload.removeRule(rule.ID)
+	}
 	d.owner.mutex.Lock()
 	defer d.owner.mutex.Unlock()
 	d.countRuleLocked(&rule, -1)
@@ -82,6 +91,14 @@ func (d *datapath) countRuleLocked(rule *agent.Rule, change int) {
 
 // Drain waits first for the underlay's receive queue, and then for the jobs that are in the switch at that time.
 func (d *datapath) Drain(tag mark.Tag, done func()) {
+	if d.offload == nil {
+		d.drainJobs(tag, done)
+		return
+	}
+	d.drainJobs(tag, func() { d.offload.queueReport(done) })
+}
+
+func (d *datapath) drainJobs(tag mark.Tag, done func()) {
 	s := d.owner
 	s.config.Underlay.DrainReceiveQueue(func() {
 		waiter := &drainWaiter{source: d, tag: tag, done: done}

@@ -13,7 +13,8 @@ import (
 type drainClass uint64
 
 const (
-	// classAny is a job that is being processed, or that waits in the receive queue with a corrupt mark.
+	// classAny is a job that is being processed, or that waits in the receive queue with a corrupt mark, or that
+	// has a compact mark.
 	classAny drainClass = 0
 	// classNone is a packet that has left.
 	classNone = drainClass(mark.MaxTag) + 1
@@ -37,8 +38,10 @@ func (j *job) getDrainClass(next stage) drainClass {
 			return drainClass(received.Tag)
 		}
 		return classAny
-	case j.visit.IsMarked():
-		return drainClass(j.visit.Mark().Tag)
+	case next == stageArrive && j.getReceivedMark().isCompact, j.isCompact():
+		return classAny
+	case j.isMarked():
+		return drainClass(j.getMark().Tag)
 	}
 	return getUnmarkedClass(j.frame.Flow)
 }

@@ -2,7 +2,6 @@ package vswitch
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
@@ -54,9 +53,7 @@ func (s *Switch) outputToPort(j *job) {
 		s.config.Ledger.Record(s.newOutputEvent(j, EventDelivered, true))
 	}
 	// The hook comes first, because Deliver cannot fail and may send the guest's reply.
-	if j.datapath != nil {
-		j.datapath.agent.LeaveToPort(j.visit, j.nextHop.Port, j.nextHop.Link, j.getHookPacket())
-	}
+	j.reportPortLeave()
 	if !j.isProbe() && s.config.Output != nil {
 		s.config.Output.Deliver(j.nextHop.Port, &j.frame)
 	}
@@ -65,7 +62,7 @@ func (s *Switch) outputToPort(j *job) {
 
 // isProbe also recognizes a probe whose mark was lost, and one from a switch that sets no label.
 func (j *job) isProbe() bool {
-	return j.frame.Label.Probe || j.hasProbeProtocol || j.visit.IsMarked() && j.visit.Mark().Probe
+	return j.frame.Label.Probe || j.hasProbeProtocol || j.getMark().Probe
 }
 
 func (s *Switch) outputToTunnel(j *job) {
@@ -73,28 +70,17 @@ func (s *Switch) outputToTunnel(j *job) {
 		s.hookMutex.RLock()
 		defer s.hookMutex.RUnlock()
 	}
-	overhead := packet.GetMarkOverhead(j.nextHop.Link)
-	canCarryMark := overhead != 0 && j.frame.Size()+overhead <= j.nextHop.MTU
-	sentMark := j.visit.AppendMark(j.sentMark[:0])
-	// Without an agent, and at the last hop index, there is no mark to send.
-	if j.isProbe() && (!canCarryMark || (len(sentMark) == 0 && j.inputMark == MarkIntact)) {
+	if chosen, canSend := j.chooseMark(); canSend {
+		s.transmit(j, s.applyMarkFaults(j, chosen, false), true)
+	} else {
 		s.withholdProbe(j)
-		return
 	}
-	if len(sentMark) == 0 || !canCarryMark {
-		s.transmit(j, nil, true)
-		return
-	}
-	if j.swapIDs {
-		swapIDs(sentMark)
-	}
-	s.transmit(j, s.applyMarkFaults(j, sentMark, false), true)
 }
 
 // withholdProbe logs a leave without a mark. An error record was rejected: it would blame a hop that forwards the
 // tenant's packets.
 func (s *Switch) withholdProbe(j *job) {
-	s.reportLeave(j, nil)
+	j.reportTunnelLeave(wireMark{})
 	if s.isRecorded(j) {
 		event := s.newOutputEvent(j, EventWithheld, true)
 		event.Mark = MarkAbsent
@@ -103,34 +89,26 @@ func (s *Switch) withholdProbe(j *job) {
 	s.finish(j)
 }
 
-func (s *Switch) reportLeave(j *job, sentMark []byte) {
-	if j.datapath != nil {
-		j.datapath.agent.LeaveToTunnel(j.visit, j.nextHop.Peer, j.nextHop.Link, sentMark, j.getHookPacket())
-	}
-}
-
 // transmit sends j through the faults of its link. isOriginal is false for a duplicate that the link made, of which
 // the agent knows nothing.
-func (s *Switch) transmit(j *job, sentMark []byte, isOriginal bool) {
+func (s *Switch) transmit(j *job, sent wireMark, isOriginal bool) {
 	var markBuffer [mark.Size]byte
-	var linkMark []byte
-	if sentMark != nil {
-		linkMark = s.applyMarkFaults(j, append(markBuffer[:0], sentMark...), true)
-	}
-	j.datagram = packet.Tunnel{Link: j.nextHop.Link, Network: j.frame.Flow.Network, Mark: linkMark, IsProbe: j.isProbe()}.Append(j.datagram[:0])
+	received := s.passLink(j, sent, &markBuffer)
+	j.datagram = packet.Tunnel{Link: j.nextHop.Link, Network: j.frame.Flow.Network, Mark: received.encoded, IsProbe: j.isProbe()}.Append(j.datagram[:0])
 	j.datagram = append(j.datagram, j.frame.Bytes...)
 	if fault := s.drawFault(j, faultPoint{kind: FaultTakeover, onLink: true}); fault != nil {
 		j.receiver = fault.Receiver
 		s.countPacket(j, EventDisplaced, j.nextHop.Peer)
 	}
 	var event Event
+	next := trailer{outerTTL: s.computeOuterTTL(received, j.getReceiver())}
 	if j.truth.isMarked() {
-		nextTruth := j.getNextTruth()
-		j.datagram = nextTruth.appendTrailer(j.datagram)
+		next.truth = j.getNextTruth()
 		event = s.newOutputEvent(j, EventSent, isOriginal)
-		event.NextVisitID, event.Mark, event.LinkMark = nextTruth.visitID, getMarkState(sentMark), getMarkState(linkMark)
+		event.NextVisitID, event.Mark, event.LinkMark = next.truth.visitID, sent.getState(), received.getState()
 		event.Receiver = j.receiver
 	}
+	j.datagram = next.append(j.datagram)
 
 	dropFault, delay := s.drawFault(j, faultPoint{kind: FaultDrop, onLink: true}), s.drawDelay(j, true)
 	isSentNow := isOriginal && dropFault == nil && delay == 0
@@ -143,13 +121,13 @@ func (s *Switch) transmit(j *job, sentMark []byte, isOriginal bool) {
 	}
 	s.countPacket(j, EventSent, j.getReceiver())
 	if isOriginal {
-		s.reportLeave(j, sentMark)
+		j.reportTunnelLeave(sent)
 	}
 	if s.isRecorded(j) {
 		s.config.Ledger.Record(event)
 	}
 	if isOriginal && s.drawFault(j, faultPoint{kind: FaultDuplicate, onLink: true}) != nil {
-		s.transmit(s.duplicate(j, linkDuplicateIndex), sentMark, false)
+		s.transmit(s.duplicate(j, linkDuplicateIndex), sent, false)
 	}
 	switch {
 	case isSentNow:
@@ -177,24 +155,4 @@ func newSendLoss(err error) loss {
 		return loss{drop: agent.Drop{Reason: pb.DropReason_queue_full, Queue: pb.Queue_transmit}, counter: lostToErrors}
 	}
 	return loss{drop: agent.Drop{Reason: pb.DropReason_tunnel_error}, counter: lostToErrors}
-}
-
-// applyMarkFaults changes encodedMark in place and returns it, or returns nil if a fault strips it.
-func (s *Switch) applyMarkFaults(j *job, encodedMark []byte, onLink bool) []byte {
-	if s.drawFault(j, faultPoint{kind: FaultStripMark, onLink: onLink}) != nil {
-		return nil
-	}
-	if s.drawFault(j, faultPoint{kind: FaultSwapID, onLink: onLink}) != nil {
-		swapIDs(encodedMark)
-	}
-	if fault := s.drawFault(j, faultPoint{kind: FaultCorruptMark, onLink: onLink}); fault != nil {
-		bitIndex := fault.drawNumber(j) % (8 * mark.Size)
-		encodedMark[bitIndex/8] ^= 1 << (bitIndex % 8)
-	}
-	return encodedMark
-}
-
-func swapIDs(encodedMark []byte) {
-	slices.Reverse(encodedMark[mark.PacketIDOffset:][:mark.PacketIDSize])
-	slices.Reverse(encodedMark[mark.TagOffset:][:mark.TagSize])
 }

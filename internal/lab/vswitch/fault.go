@@ -26,11 +26,17 @@ const (
 	// FaultFragment splits the packet into fragments of at most MTU bytes, or into two if MTU is 0, whatever its IP
 	// version and its don't-fragment flag.
 	FaultFragment FaultKind = "fragment"
-	// FaultSwapID reverses the bytes of both ID fields of the mark. It allows OnLink.
+	// FaultSwapID reverses the bytes of both ID fields of a 16-byte mark. It allows OnLink.
 	FaultSwapID FaultKind = "swap_id"
-	// FaultStripMark removes the mark. It allows OnLink.
+	// FaultStripMark removes the mark, of either kind. It allows OnLink.
 	FaultStripMark FaultKind = "strip_mark"
-	// FaultCorruptMark inverts one bit of the mark. It allows OnLink.
+	// FaultResetTTL is an underlay that resets the outer TTL, which removes a compact mark. It needs OnLink.
+	FaultResetTTL FaultKind = "reset_ttl"
+	// FaultFalseMark gives the packet an outer TTL in the range of the compact mark. It needs OnLink.
+	FaultFalseMark FaultKind = "false_mark"
+	// FaultRetransmit makes the guest send a packet from a port once more, after Delay plus a uniform random part of Jitter.
+	FaultRetransmit FaultKind = "retransmit"
+	// FaultCorruptMark inverts one bit of a 16-byte mark. It allows OnLink.
 	FaultCorruptMark FaultKind = "corrupt_mark"
 	// FaultRewrite applies stateful source NAT with SourcePool. A zero SourcePool changes only the source port.
 	FaultRewrite FaultKind = "rewrite"

@@ -27,9 +27,8 @@ type fragmentKey struct {
 
 type firstFragment struct {
 	sourcePort, destinationPort, echoID uint16
-	// visit and datapath are set if the first fragment came from a port.
-	visit    agent.Visit
-	datapath *datapath
+	// visitState is set if the first fragment came from a port and was marked.
+	visitState
 }
 
 func (j *job) getFragmentKey() fragmentKey {
@@ -47,8 +46,8 @@ func (c *fragmentCache) add(j *job) {
 		clear(c.current)
 	}
 	first := firstFragment{sourcePort: j.frame.Flow.SourcePort, destinationPort: j.frame.Flow.DestinationPort, echoID: j.frame.EchoID()}
-	if j.inputPort != 0 && j.visit.IsMarked() {
-		first.visit, first.datapath = j.visit, j.datapath
+	if j.inputPort != 0 && j.isMarked() {
+		first.visitState = j.visitState
 	}
 	putEntry(&c.current, j.getFragmentKey(), first)
 }

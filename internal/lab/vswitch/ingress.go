@@ -2,6 +2,7 @@ package vswitch
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
@@ -12,6 +13,10 @@ import (
 // ReceiveFromPort forwards a copy of frame, an Ethernet frame from the port portName. It returns an error only if
 // there is no such port or frame is malformed.
 func (s *Switch) ReceiveFromPort(portName string, frame []byte) error {
+	return s.receiveFromPort(portName, frame, false)
+}
+
+func (s *Switch) receiveFromPort(portName string, frame []byte, isRetransmission bool) error {
 	s.hookMutex.RLock()
 	defer s.hookMutex.RUnlock()
 	j := newJob(frame)
@@ -37,6 +42,9 @@ func (s *Switch) ReceiveFromPort(portName string, frame []byte) error {
 	}
 	s.mutex.Unlock()
 
+	if !isRetransmission {
+		s.scheduleRetransmission(j)
+	}
 	s.countPacket(j, EventEntered, "")
 	kind, hookTime := EventMarked, s.config.Clock.Now()
 	switch {
@@ -44,15 +52,25 @@ func (s *Switch) ReceiveFromPort(portName string, frame []byte) error {
 		s.count(j, fromPorts)
 		s.loseToStop(j)
 		return nil
-	case first.visit.IsMarked():
-		// The visit belongs to the agent that marked the first fragment, even if that agent has been replaced.
-		kind, j.datapath = EventArrived, first.datapath
-		j.visit = j.datapath.agent.ArriveAsFragment(first.visit, j.getHookPacket())
-	case j.datapath != nil && j.frame.FragmentOffset == 0: // A later fragment is never marked by itself.
-		j.visit = j.datapath.agent.ArriveFromPort(portID, j.getHookPacket())
+	case first.isMarked():
+		kind = EventArrived
+		j.reportFragmentArrival(first.visitState)
+	default:
+		j.reportPortArrival()
 	}
 	s.forwardFromPort(j, kind, hookTime)
 	return nil
+}
+
+// scheduleRetransmission makes the port of j send an equal packet later, if a FaultRetransmit applies.
+func (s *Switch) scheduleRetransmission(j *job) {
+	fault := s.drawFault(j, faultPoint{kind: FaultRetransmit})
+	if fault == nil || j.frame.IsFragment() {
+		return
+	}
+	portName, frame := j.previousHop, slices.Clone(j.frame.Bytes)
+	// The only possible error is that the port has been removed, and then its guest sends nothing here.
+	s.config.Clock.AfterFunc(fault.drawDelay(j), func() { _ = s.receiveFromPort(portName, frame, true) })
 }
 
 // sendProbe forwards a synthetic packet for the agent of source.
@@ -114,8 +132,8 @@ func (s *Switch) admitLocked(j *job) (isForwarding bool) {
 
 // forwardFromPort continues after the arrival hook, which began at hookTime and may have marked j.
 func (s *Switch) forwardFromPort(j *job, kind EventKind, hookTime time.Duration) {
-	if j.visit.IsMarked() {
-		assigned := j.visit.Mark()
+	if j.isMarked() {
+		assigned := j.getMark()
 		j.truth = truth{tag: assigned.Tag, packetID: assigned.PacketID, visitID: uint32(j.frame.FragmentOffset) + 1}
 		j.inputMark = MarkIntact
 	}
@@ -144,8 +162,9 @@ func (s *Switch) ReceiveFromTunnel(peer string, datagram []byte, receiveDelay ti
 		return
 	}
 	j.previousHop, j.inputLink, j.receivedMark, j.frame.Flow.Network = peer, tunnel.Link, tunnel.Mark, tunnel.Network
-	if j.truth = parseTrailer(inner[len(j.frame.Bytes):]); j.truth.isMarked() {
-		j.inputMark = getMarkState(tunnel.Mark)
+	received := parseTrailer(inner[len(j.frame.Bytes):])
+	if j.truth, j.outerTTL = received.truth, received.outerTTL; j.truth.isMarked() {
+		j.inputMark = j.getReceivedMark().getState()
 	}
 	j.receiveDelay, j.hasProbeProtocol = receiveDelay, tunnel.IsProbe
 	s.count(j, fromTunnels)
@@ -168,9 +187,7 @@ func (s *Switch) rejectInput(j *job, input counter) {
 }
 
 func (s *Switch) arriveFromTunnel(j *job) {
-	if j.datapath != nil {
-		j.visit = j.datapath.agent.ArriveFromTunnel(j.previousHop, j.inputLink, j.receivedMark, j.getHookPacket())
-	}
+	j.reportTunnelArrival()
 	s.recordArrival(j)
 	s.forward(j)
 }

@@ -116,11 +116,15 @@ func (s *Switch) drawDelay(j *job, onLink bool) time.Duration {
 	for _, faults := range &j.faults {
 		for _, fault := range faults {
 			if s.isFaultApplied(fault, j, faultPoint{kind: FaultDelay, onLink: onLink}) {
-				delay += fault.Delay + time.Duration(fault.drawNumber(j)%uint64(fault.Jitter+1))
+				delay += fault.drawDelay(j)
 			}
 		}
 	}
 	return delay
+}
+
+func (f *injectedFault) drawDelay(j *job) time.Duration {
+	return f.Delay + time.Duration(f.drawNumber(j)%uint64(f.Jitter+1))
 }
 
 func (s *Switch) isFaultApplied(fault *injectedFault, j *job, point faultPoint) bool {

@@ -40,12 +40,12 @@ type packetState struct {
 	hasArrived  bool
 	// hasProbeProtocol is the IsProbe of the tunnel header with which the packet came.
 	hasProbeProtocol bool
+	outerTTL         uint8
 	// receiveDelay is the time that the packet spent in receive queues.
 	receiveDelay time.Duration
 
-	datapath *datapath // Nil without an agent.
-	visit    agent.Visit
-	truth    truth
+	visitState
+	truth truth
 	// inputMark is the state in which the mark of a marked packet arrived.
 	inputMark MarkState
 	// faults are those for the packet's flow, then those for all flows.
@@ -94,21 +94,6 @@ func (j *job) mustParseInput() {
 	}
 }
 
-// getHookPacket returns the current description of the packet for the agent.
-func (j *job) getHookPacket() *agent.Packet {
-	j.hookPacket = agent.Packet{
-		Flow:           j.frame.Flow,
-		Size:           uint16(j.frame.Size()),
-		FragmentOffset: j.frame.FragmentOffset,
-		FragmentLength: j.frame.FragmentLength(),
-		TCPFlags:       j.frame.TCPFlags(),
-		EchoIdentifier: j.frame.EchoID(),
-		ReceiveDelay:   j.receiveDelay,
-		Fingerprinter:  &j.frame,
-	}
-	return &j.hookPacket
-}
-
 // count increments a counter if j is a tenant packet that was never marked.
 func (s *Switch) count(j *job, index counter) {
 	if !j.truth.isMarked() {
@@ -149,11 +134,8 @@ func (s *Switch) discard(j *job, site Site, cause loss) {
 	}
 	s.count(j, cause.counter)
 	isReported := site == SiteHop && cause.hasReason()
-	if isReported && j.datapath != nil {
-		if cause.rule != nil && j.truth.isMarked() {
-			cause.drop.RuleText = "deny " + cause.rule.Match.String()
-		}
-		j.datapath.agent.DiscardAtPort(j.visit, cause.portName, &cause.drop, j.getHookPacket())
+	if isReported {
+		j.reportDiscard(&cause)
 	}
 	s.recordLoss(j, site, &cause, isReported)
 	s.finish(j)

@@ -74,12 +74,13 @@ const (
 	SiteReceive Site = "receive"
 )
 
-// MarkState is the condition of a packet's mark in a tunnel header.
+// MarkState is the condition of a packet's mark on a tunnel.
 type MarkState string
 
 // The states of a mark. A mark with swapped ID fields is intact.
 const (
 	MarkIntact  MarkState = "intact"
+	MarkCompact MarkState = "compact"
 	MarkAbsent  MarkState = "absent"
 	MarkCorrupt MarkState = "corrupt"
 )
@@ -114,6 +115,8 @@ type Event struct {
 	Size           uint16 `json:"size"`
 	FragmentOffset uint16 `json:"fragment_offset,omitempty"`
 	FragmentLength uint16 `json:"fragment_length,omitempty"`
+	// Fingerprint is set with EventArrived if Mark is MarkCompact.
+	Fingerprint uint32 `json:"fingerprint,omitempty"`
 	// Mark is the state in which the mark arrived, or with EventSent and EventWithheld the state in which Switch
 	// sent it. LinkMark is set with EventSent: the state after the faults of the link.
 	Mark     MarkState `json:"mark"`
@@ -122,6 +125,9 @@ type Event struct {
 	// It is false for a silent drop and for a duplicate that a link made.
 	Logged bool   `json:"logged,omitempty"`
 	Epoch  uint64 `json:"epoch,omitempty"`
+	// IsDeferred replaces Logged if the agent decides later whether it logs the event: for a packet that arrived with a
+	// compact mark, and in a datapath with an offload.
+	IsDeferred bool `json:"is_deferred,omitempty"`
 
 	// The remaining fields are set with EventLost. Reason is unknown if the switch reports none to its agent.
 	Site      Site          `json:"site,omitempty"`

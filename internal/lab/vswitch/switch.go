@@ -46,7 +46,7 @@ type Switch struct {
 	held          []heldJobs
 	tracker       jobTracker
 
-	receiveDropCount uint64
+	receiveDropCount, closeCount uint64
 }
 
 // New returns a switch that forwards, with empty tables and no agent. Without an agent it calls no hooks and
@@ -140,8 +140,21 @@ func (s *Switch) StartAgent(newAgent func(agent.Datapath) *agent.Agent) *agent.A
 	return next.agent
 }
 
+// StartOffloadingAgent is StartAgent with a datapath that works as that of the Linux agent: it marks and counts by itself,
+// calls the hooks afterwards, and sends no probes. newAgent gets config, which needs a Clock, with the fields of that datapath.
+func (s *Switch) StartOffloadingAgent(config agent.Config, newAgent func(agent.Config) *agent.Agent) *agent.Agent {
+	next := &datapath{owner: s}
+	next.offload = &offload{owner: next, clock: config.Clock, hasCompactMarks: config.HasCompactMarks}
+	config.Datapath, config.Offload, config.FingerprintRings, config.DefersHooks = next, next.offload, next.offload, true
+	config.HooksAllPackets, config.ReportsDeliveriesFirst, config.KeepsUnmarkedVisits = false, false, false
+	next.agent = newAgent(config)
+	s.replaceDatapath(next)
+	return next.agent
+}
+
 // CloseAgent closes the agent, through which the switch goes on forwarding marks. It waits until no packet is between
-// a hook and its event in the ledger, so that the two agree on the agent's last record.
+// a hook and its event in the ledger, so that the two agree on the agent's last record. Half of the agents with an offload
+// first log their deferred packets, and the others lose them, as in a crash.
 func (s *Switch) CloseAgent() {
 	// Lock would block new readers, and a guest's reply can enter the switch while its request holds hookMutex.
 	for !s.hookMutex.TryLock() {
@@ -150,10 +163,16 @@ func (s *Switch) CloseAgent() {
 	defer s.hookMutex.Unlock()
 	s.mutex.Lock()
 	current := s.datapath
+	s.closeCount++
+	isGraceful := mixHash(s.salt, s.closeCount)%2 == 0
 	s.mutex.Unlock()
-	if current != nil {
-		current.agent.Close()
+	if current == nil {
+		return
 	}
+	if current.offload != nil && isGraceful {
+		current.offload.shutDown()
+	}
+	current.agent.Close()
 }
 
 // StopAgent closes the agent, if there is one.

@@ -107,7 +107,7 @@ type NextHop struct {
 	// link twice in the same direction can use a different network for each pass.
 	Network uint32 `json:"network,omitempty"`
 	// MTU is the size of the largest tenant IP packet that the tunnel carries without a mark; 0 means no limit.
-	// A mark needs packet.GetMarkOverhead bytes of it.
+	// A 16-byte mark needs packet.GetMarkOverhead bytes of it; without them the mark is compact.
 	MTU  int    `json:"mtu,omitempty"`
 	Port string `json:"port,omitempty"`
 	// AcceptsProbeProtocol has no effect: every probe has that protocol. The tables of 0.3.0 may set it.

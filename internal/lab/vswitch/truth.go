@@ -2,15 +2,13 @@ package vswitch
 
 import (
 	"cmp"
-	"encoding/binary"
 
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// truth is the ledger's identity of a marked packet. On a tunnel it is an Ethernet trailer after the IP packet:
-// no fault touches it, it counts against no MTU, and no port receives it. A stamp in the tenant's payload was
-// rejected: later fragments and the packets of real guests have none, and it cannot say that a packet was marked.
+// truth is the ledger's identity of a marked packet. On a tunnel it is in the trailer, which no fault touches.
+// A stamp in the tenant's payload was rejected: later fragments and the packets of real guests have none, and it cannot say that a packet was marked.
 type truth struct {
 	tag      mark.Tag // 0 if the packet was never marked.
 	visitID  uint32
@@ -18,32 +16,7 @@ type truth struct {
 	hopIndex uint8
 }
 
-const (
-	trailerSize  = 16
-	trailerMagic = 0xB7
-)
-
 func (t truth) isMarked() bool { return t.tag != 0 }
-
-func (t truth) appendTrailer(buffer []byte) []byte {
-	if !t.isMarked() {
-		return buffer
-	}
-	buffer = binary.BigEndian.AppendUint16(append(buffer, trailerMagic, t.hopIndex), uint16(t.packetID))
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(buffer, t.visitID), uint64(t.tag))
-}
-
-func parseTrailer(trailer []byte) truth {
-	if len(trailer) != trailerSize || trailer[0] != trailerMagic {
-		return truth{}
-	}
-	return truth{
-		hopIndex: trailer[1],
-		packetID: mark.PacketID(binary.BigEndian.Uint16(trailer[2:])),
-		visitID:  binary.BigEndian.Uint32(trailer[4:]),
-		tag:      mark.Tag(binary.BigEndian.Uint64(trailer[8:])),
-	}
-}
 
 // getNextTruth returns the identity with which the next switch receives j.
 func (j *job) getNextTruth() truth {
@@ -55,16 +28,6 @@ func (j *job) getNextTruth() truth {
 
 // getReceiver returns the switch at which the tunnel to the next hop of j ends.
 func (j *job) getReceiver() string { return cmp.Or(j.receiver, j.nextHop.Peer) }
-
-func getMarkState(encodedMark []byte) MarkState {
-	if encodedMark == nil {
-		return MarkAbsent
-	}
-	if _, err := mark.Parse(encodedMark); err != nil {
-		return MarkCorrupt
-	}
-	return MarkIntact
-}
 
 func (s *Switch) isRecorded(j *job) bool { return j.truth.isMarked() && s.config.Ledger != nil }
 
@@ -78,7 +41,11 @@ func (s *Switch) newEvent(j *job, kind EventKind, isReported bool) Event {
 		Flow: j.frame.Flow, Size: uint16(j.frame.Size()),
 		FragmentOffset: j.frame.FragmentOffset, FragmentLength: j.frame.FragmentLength(),
 	}
-	if isReported && j.visit.IsLogged() && !j.datapath.isRetired.Load() {
+	switch {
+	case !isReported || !j.isMarked() || j.datapath.isRetired.Load():
+	case j.offloaded != nil || j.isCompact():
+		event.IsDeferred = true
+	case j.visit.IsLogged():
 		event.Logged, event.Epoch = true, j.visit.Epoch()
 	}
 	return event
@@ -106,9 +73,14 @@ func (s *Switch) countPacket(j *job, kind EventKind, peer string) {
 
 func (s *Switch) recordArrival(j *job) {
 	s.countPacket(j, EventArrived, j.previousHop)
-	if s.isRecorded(j) {
-		s.config.Ledger.Record(s.newEvent(j, EventArrived, true))
+	if !s.isRecorded(j) {
+		return
 	}
+	event := s.newEvent(j, EventArrived, true)
+	if event.Mark == MarkCompact {
+		event.Fingerprint = j.frame.ComputeFingerprint()
+	}
+	s.config.Ledger.Record(event)
 }
 
 func (s *Switch) recordLoss(j *job, site Site, cause *loss, isReported bool) {

@@ -129,8 +129,8 @@ func validateMTU(mtu int) error {
 }
 
 var (
-	linkFaultKinds = []FaultKind{FaultDrop, FaultDelay, FaultDuplicate, FaultSwapID, FaultStripMark, FaultCorruptMark, FaultTakeover}
-	faultKinds     = append([]FaultKind{FaultExhaustQueue, FaultFragment, FaultRewrite, FaultReroute, FaultLoop}, linkFaultKinds...)
+	linkFaultKinds = []FaultKind{FaultDrop, FaultDelay, FaultDuplicate, FaultSwapID, FaultStripMark, FaultCorruptMark, FaultTakeover, FaultResetTTL, FaultFalseMark}
+	faultKinds     = append([]FaultKind{FaultExhaustQueue, FaultFragment, FaultRewrite, FaultReroute, FaultLoop, FaultRetransmit}, linkFaultKinds...)
 )
 
 // Validate returns an error that names the first invalid field and its value.
@@ -142,6 +142,8 @@ func (f *Fault) Validate() error {
 		return fmt.Errorf("kind is %q, expected one of %v", f.Kind, faultKinds)
 	case f.OnLink && !slices.Contains(linkFaultKinds, f.Kind):
 		return fmt.Errorf("kind is %q with on_link, expected one of %v", f.Kind, linkFaultKinds)
+	case !f.OnLink && (f.Kind == FaultResetTTL || f.Kind == FaultFalseMark):
+		return fmt.Errorf("on_link is false, expected true with kind %s", f.Kind)
 	case math.IsNaN(f.Probability) || f.Probability <= 0 || f.Probability > 1:
 		return fmt.Errorf("probability is %g, expected a value above 0 and at most 1", f.Probability)
 	case min(f.StartAfter, f.Duration, f.Delay, f.Jitter) < 0:
@@ -159,7 +161,7 @@ func (f *Fault) Validate() error {
 		return fmt.Errorf("on_link is %t, next_hop is %q and receiver is %q, expected all to be set with kind takeover", f.OnLink, f.NextHop, f.Receiver)
 	case f.Kind == FaultReroute && len(f.NextHops) == 0:
 		return errors.New("next_hops is empty, expected at least one with kind reroute")
-	case f.NextHop != "" && (f.Kind == FaultRewrite || f.Kind == FaultExhaustQueue && f.Queue == pb.Queue_receive):
+	case f.NextHop != "" && (f.Kind == FaultRewrite || f.Kind == FaultRetransmit || f.Kind == FaultExhaustQueue && f.Queue == pb.Queue_receive):
 		return fmt.Errorf("next_hop is %q, expected none, because this fault precedes routing", f.NextHop)
 	}
 	return cmp.Or(validateMTU(f.MTU), f.QueueLimit.validate("queue_limit"), f.SourcePool.Ports.validate("source_pool.ports"),

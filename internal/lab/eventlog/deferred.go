@@ -1,0 +1,140 @@
+package eventlog
+
+import (
+	"slices"
+
+	"github.com/curiocloud/hoptrace/agent/wire"
+	"github.com/curiocloud/hoptrace/internal/lab/ledger"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A switch cannot say whether a deferred event gets a record. This file finds that out from the records that were handed
+// over. The record of a compact visit has a visit number in place of a packet ID, and is joined to the ledger's packet
+// by the fingerprint of its arrival.
+
+// unknownGapTime dates a gap that stands for no known event. It precedes every packet.
+const unknownGapTime ledger.Time = 1
+
+// deferredHop is what the join needs beyond a ledger.Hop.
+type deferredHop struct {
+	// arrivals has the marked packets that arrived with a compact mark, by fingerprint, in the order of time.
+	arrivals map[uint32][]packetVisit
+	// fingerprints has those of the records of compact visits.
+	fingerprints map[recordPosition]uint32
+}
+
+type packetVisit struct {
+	packetID mark.PacketID
+	hopIndex uint8
+}
+
+type recordPosition struct {
+	epoch    uint64
+	sequence uint32
+}
+
+type recordKey struct {
+	packetVisit
+	kind pb.EventKind
+}
+
+func (b *Builder) ensureDeferredHop(hop *ledger.Hop) *deferredHop {
+	if b.deferredHops == nil {
+		b.deferredHops = map[*ledger.Hop]*deferredHop{}
+	}
+	if b.deferredHops[hop] == nil {
+		b.deferredHops[hop] = &deferredHop{arrivals: map[uint32][]packetVisit{}, fingerprints: map[recordPosition]uint32{}}
+	}
+	return b.deferredHops[hop]
+}
+
+func (b *Builder) addCompactRecords(hop *ledger.Hop, batch *pb.RecordBatch) {
+	for record := range wire.Records(batch) {
+		if record.PacketID.IsVisitNumber() {
+			b.ensureDeferredHop(hop).fingerprints[recordPosition{batch.GetEpoch(), record.Sequence}] = record.Fingerprint
+		}
+	}
+}
+
+// joinRecords returns a copy of hop in which each deferred event with a record has its epoch, each record of a compact
+// visit its packet, and each epoch its RecordTimes.
+func (d *deferredHop) joinRecords(hop *ledger.Hop) *ledger.Hop {
+	joined := *hop
+	joined.Details, joined.Events, joined.Epochs = nil, nil, nil
+	eventEpochs := make([]uint64, len(hop.Events))
+	for _, epoch := range hop.Epochs {
+		copied := *epoch
+		copied.Records = d.identifyRecords(epoch)
+		copied.RecordTimes = matchEvents(hop, &copied, eventEpochs)
+		joined.Epochs = append(joined.Epochs, &copied)
+	}
+	for index, event := range hop.Events {
+		detail := hop.Details[event.DetailIndex]
+		if detail.IsDeferred {
+			detail.Epoch = eventEpochs[index]
+		}
+		joined.AddEvent(event.Time, event.PacketID, detail)
+	}
+	return &joined
+}
+
+// identifyRecords returns the records of epoch without visit numbers.
+func (d *deferredHop) identifyRecords(epoch *ledger.Epoch) ledger.Records {
+	records := slices.Clone(epoch.Records)
+	visitsByNumber, arrivalCounts := map[mark.PacketID]packetVisit{}, map[uint32]int{}
+	for sequence := range records {
+		record := &records[sequence]
+		if !record.PacketID.IsVisitNumber() {
+			continue
+		}
+		if pb.EventKind(record.Kind) == pb.EventKind_arrive {
+			fingerprint := d.fingerprints[recordPosition{epoch.Epoch, uint32(sequence)}]
+			delete(visitsByNumber, record.PacketID)
+			if arrivals, index := d.arrivals[fingerprint], arrivalCounts[fingerprint]; index < len(arrivals) {
+				visitsByNumber[record.PacketID], arrivalCounts[fingerprint] = arrivals[index], index+1
+			}
+		}
+		visit, isOwn := visitsByNumber[record.PacketID]
+		if record.PacketID, record.HopIndex = visit.packetID, visit.hopIndex; !isOwn {
+			record.Kind = ledger.ForeignKind
+		}
+	}
+	return records
+}
+
+// matchEvents returns the time of each record of epoch. It sets the element of eventEpochs for each event that has one.
+func matchEvents(hop *ledger.Hop, epoch *ledger.Epoch, eventEpochs []uint64) []ledger.Time {
+	unmatched := map[recordKey][]int{}
+	for index, event := range hop.Events {
+		if detail := &hop.Details[event.DetailIndex]; detail.IsDeferred || detail.Epoch == epoch.Epoch {
+			key := recordKey{packetVisit{event.PacketID, detail.HopIndex}, detail.Action.GetRecordKind()}
+			unmatched[key] = append(unmatched[key], index)
+		}
+	}
+	recordTimes, inventedCount := listLatestRecordTimes(epoch), 0
+	for sequence, record := range epoch.Records {
+		key := recordKey{packetVisit{record.PacketID, record.HopIndex}, pb.EventKind(record.Kind)}
+		switch indexes := unmatched[key]; {
+		case record.HandoverNumber == 0 || record.Kind == ledger.ForeignKind:
+		case record.Kind == ledger.GapKind:
+			recordTimes[sequence] = unknownGapTime
+		case len(indexes) == 0:
+			inventedCount++
+		default:
+			recordTimes[sequence], eventEpochs[indexes[0]], unmatched[key] = hop.Events[indexes[0]].Time, epoch.Epoch, indexes[1:]
+		}
+	}
+	// The checker takes a stored record beyond the epoch's count for one that was never generated.
+	return recordTimes[:len(recordTimes)-inventedCount]
+}
+
+// listLatestRecordTimes returns, for each sequence number, the first handover which shows that it had been assigned.
+func listLatestRecordTimes(epoch *ledger.Epoch) (latestTimes []ledger.Time) {
+	for _, handover := range epoch.Handovers {
+		for len(latestTimes) < int(max(handover.EndSequence, handover.WatermarkRecordCount)) {
+			latestTimes = append(latestTimes, handover.Time)
+		}
+	}
+	return latestTimes
+}
