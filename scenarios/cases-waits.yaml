@@ -12,6 +12,7 @@ flows:
   - name: leg-without-marks
     description: no reply origin can be found behind the leg, so nothing waits for one
     path: [host-3, {switch: router-3, link: vxlan}, router-4, host-4]
+    faults: [{kind: reset_ttl, hop: router-3}, {kind: reset_ttl, hop: router-4, direction: reply}]
     traffic: {replies: true}
     trace: {directions: both}
     expect: {outcome: inconclusive, reason: mark_lost, max_wait: 2m}

@@ -35,13 +35,15 @@ flows:
     expect: {outcome: inconclusive, reason: mark_lost}
 
   - name: plain-vxlan-leg
-    description: a leg cannot carry the mark
+    description: a leg cannot carry the mark, and its underlay resets the TTL
     path: [host-1, {switch: router-1, link: vxlan}, {switch: router-2, link: geneve}, host-2]
+    faults: [{kind: reset_ttl, hop: router-1}]
     expect: {outcome: inconclusive, reason: mark_lost}
 
   - name: no-mtu-headroom
-    description: packets fill the MTU, so they are delivered without the mark
+    description: packets fill the MTU and the underlay resets the TTL, so they are delivered without a mark
     path: [host-1, {switch: router-1, mtu: 1400}, router-2, host-2]
+    faults: [{kind: reset_ttl, hop: router-1}]
     traffic: {sizes: [1400], dont_fragment: true}
     expect: {outcome: inconclusive, reason: mark_lost}
 

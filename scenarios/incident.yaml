@@ -108,7 +108,9 @@ flows:
     path_mix:
       - {weight: 1, path: [hypervisor, {role: router, link: vxlan}, {role: router, link: geneve}, hypervisor]}
       - {weight: 1, path: [hypervisor, router, {role: nat, link: vxlan}, {role: router, link: geneve}, gateway, outside]}
+    # The underlay resets the outer TTL, so the plain VXLAN leg carries no compact mark either.
+    faults: [{kind: reset_ttl, hop: all}]
     fault_mix: *fault_mix
-  - {<<: *unmarked_leg, name: unmarked-leg-both, trace: *both, traffic: *replies}
+  - {<<: *unmarked_leg, name: unmarked-leg-both, trace: *both, traffic: *replies, faults: &all_ttl_resets [{kind: reset_ttl, hop: all}, {kind: reset_ttl, hop: all, direction: reply}]}
   - {<<: *unmarked_leg, name: unmarked-leg-bursts, arrivals: [{duration: 220s, per_second: 0.44}], traffic: *bursts}
-  - {<<: *unmarked_leg, name: unmarked-leg-both-bursts, arrivals: [{duration: 220s, per_second: 0.44}], trace: *both, traffic: *answered_bursts}
+  - {<<: *unmarked_leg, name: unmarked-leg-both-bursts, arrivals: [{duration: 220s, per_second: 0.44}], trace: *both, traffic: *answered_bursts, faults: *all_ttl_resets}

@@ -74,8 +74,15 @@ flows:
           - {kind: silent_drop, hop: random, probability: 0.2}
           - {kind: link_drop, hop: random, probability: 0.25}
   - {<<: *automation, name: automation-geneve, report_groups: [automation, geneve-full-mtu], overlay: &geneve {links: [geneve], mtu: 1450}}
-  - {<<: *automation, name: automation-mixed, report_groups: [automation, mixed], overlay: &mixed {links: [vxlan, geneve, vxlan_gpe], mtu: 1450}}
-  - {<<: *automation, name: automation-offload, report_groups: [automation, offload]}
+  - {<<: *automation, name: automation-mixed, report_groups: [automation, mixed], overlay: &mixed {links: [vxlan, geneve, vxlan_gpe], mtu: 1470}}
+  - <<: *automation
+    name: automation-offload
+    report_groups: [automation, offload]
+    traffic: {pattern: burst, burst_size: 4, packets_per_second: 20}
+    faults: &offload_faults
+      - {kind: use_offload, hop: first}
+      - {kind: use_offload, hop: last}
+      - {kind: retransmit, hop: first, probability: 0.02, delay: {min: 5ms, max: 200ms}}
 
   - &engineer
     <<: *automation
@@ -87,7 +94,11 @@ flows:
     trace: {directions: both}
   - {<<: *engineer, name: engineer-geneve, report_groups: [engineer, geneve-full-mtu], overlay: *geneve}
   - {<<: *engineer, name: engineer-mixed, report_groups: [engineer, mixed], overlay: *mixed}
-  - {<<: *engineer, name: engineer-offload, report_groups: [engineer, offload]}
+  - <<: *engineer
+    name: engineer-offload
+    report_groups: [engineer, offload]
+    traffic: {pattern: burst, burst_size: 8, packets_per_second: 80, replies: true}
+    faults: *offload_faults
 
 targets:
   - {clause: "1", key: failed_gate_count, max: 0}

@@ -111,7 +111,7 @@ func TestCheckFindsMisses(t *testing.T) {
 			f.trace.Request.PacketCap, f.TracerFaults = 13, []*faults.Fault{{Kind: faults.ReorderRequests}}
 		}, ""},
 		{"short sample with a fault that cannot cause it", delivered, func(f *fixture) {
-			f.trace.Request.PacketCap, f.TracerFaults = 13, []*faults.Fault{{Kind: faults.DuplicateRecords}, {Kind: faults.SkewClock}}
+			f.trace.Request.PacketCap, f.TracerFaults = 13, []*faults.Fault{{Kind: faults.DuplicateRecords}, {Kind: faults.SkewClock}, {Kind: faults.UseOffload}}
 		}, "no_loss on 10 packets"},
 	} {
 		f := newFixture(testCase.packetState)

@@ -26,14 +26,17 @@ const (
 var sampleFaultKinds = slices.DeleteFunc(slices.Clone(faults.Kinds), func(kind faults.Kind) bool {
 	return slices.Contains([]faults.Kind{
 		faults.DuplicateRecords, faults.DuplicateStatuses, faults.DuplicateRequests, faults.ReplayRecords, faults.ReplayStatuses, faults.ReplayRequests, faults.SkewClock,
-		faults.UseProtocol1, faults.UseOffload,
+		faults.UseProtocol1, faults.UseOffload, faults.OmitCompactMarks,
 	}, kind)
 })
+
+// affectingFaultKinds are the tracer faults that make a trace affected. An offload is normal operation.
+var affectingFaultKinds = slices.DeleteFunc(slices.Clone(faults.Kinds), func(kind faults.Kind) bool { return kind == faults.UseOffload })
 
 // score compares the verdict with that of the reference tracer.
 func (c *traceCheck) score() {
 	result := &c.result
-	result.Affected = c.isHitByFault()
+	result.Affected = c.isHitByFault(affectingFaultKinds...)
 	result.IsIdle = !c.limits.Probe && !slices.ContainsFunc(c.trace.Flows, func(flow traffic.Flow) bool { return flow.Pattern != traffic.Idle })
 	result.Reference = reference.Calculate(c.index, c.trace, c.submitTime)
 	result.Answerable = result.Reference.Answerable && !c.trace.IsRefused() && !c.isCancelled()

@@ -152,8 +152,11 @@ type Path struct {
 	// MaxSize, unless 0, is the largest IP packet that passes. MaxSizeSwitchID logs larger ones as mtu_exceeded.
 	MaxSize         int    `json:"max_size,omitempty"`
 	MaxSizeSwitchID string `json:"max_size_switch_id,omitempty"`
-	// LosesMarkAfter names a switch whose next leg cannot carry the mark, such as plain VXLAN.
+	// LosesMarkAfter names a switch whose next leg carries no mark of either kind.
 	LosesMarkAfter string `json:"loses_mark_after,omitempty"`
+	// CompactAfter names the first switch whose next leg has no space for the 16-byte mark, such as plain VXLAN. From there on,
+	// packets have the compact mark.
+	CompactAfter string `json:"compact_after,omitempty"`
 }
 
 // Method is an API method.

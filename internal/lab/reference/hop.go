@@ -174,6 +174,18 @@ func (h *hop) computeArrival(class faults.Class, readyTime time.Duration) time.D
 	return skipIntervals(h.pauses, addDelay(h.plan.ComputeArrival(class, h.tag, "", readyTime), reorderDelay))
 }
 
+// hasCompactMarks reports whether the agent that h runs at instant sends and accepts the compact mark.
+func (h *hop) hasCompactMarks(instant time.Duration) bool {
+	var agentStart time.Duration
+	for _, outage := range h.outages {
+		if outage.end <= instant {
+			agentStart = max(agentStart, outage.end)
+		}
+	}
+	settings := h.plan.ComputeAgentSettings(agentStart)
+	return !settings.UsesProtocol1 && !settings.OmitsCompactMarks
+}
+
 // findEpoch returns the epoch in which h is armed at instant, or nil.
 func (h *hop) findEpoch(instant time.Duration) *epoch {
 	for index := range h.epochs {

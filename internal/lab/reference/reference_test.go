@@ -197,6 +197,34 @@ func TestCalculateUnanswerableTraces(t *testing.T) {
 	}
 }
 
+func TestCompactMarkIsAnswerableUnlessItsLegRemovesIt(t *testing.T) {
+	damageLink := func(switchID string, kind vswitch.FaultKind) change {
+		return addNetworkFault(switchID, vswitch.Fault{Kind: kind, OnLink: true, Probability: 1})
+	}
+	for _, test := range []struct {
+		name         string
+		change       change
+		isAnswerable bool
+	}{
+		{"healthy", func(*history.History) {}, true},
+		{"loss on the compact leg", damageLink("b", vswitch.FaultDrop), true},
+		{"TTL reset before the compact leg", damageLink("a", vswitch.FaultResetTTL), true},
+		{"TTL reset on the compact leg", damageLink("b", vswitch.FaultResetTTL), false},
+		{"corruption before the compact leg", damageLink("a", vswitch.FaultCorruptMark), false},
+		{"corruption on the compact leg", damageLink("b", vswitch.FaultCorruptMark), true},
+		{"stripped compact mark", damageLink("b", vswitch.FaultStripMark), false},
+		{"old agent before the compact leg", addTracerFault("a", faults.OmitCompactMarks, 0, 0), true},
+		{"old sender", addTracerFault("b", faults.OmitCompactMarks, 0, 0), false},
+		{"old receiver", addTracerFault("c", faults.UseProtocol1, 0, 0), false},
+		{"probes", func(h *history.History) { h.Traces[0].Request.Probe = true }, false},
+	} {
+		result := calculate([]change{func(h *history.History) { h.Traces[0].Paths[0].CompactAfter = "b" }, test.change})
+		if result.Answerable != test.isAnswerable {
+			t.Errorf("%s: result = %+v, expected Answerable %t", test.name, result, test.isAnswerable)
+		}
+	}
+}
+
 func TestCalculateNamesTheDeadSwitchThatATraceNeeds(t *testing.T) {
 	for _, test := range []struct {
 		name             string

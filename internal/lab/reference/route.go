@@ -121,7 +121,9 @@ type walk struct {
 	markedShare, unmarkedShare float64
 	fragmentedShare            float64
 	packetIndex                int
-	now                        time.Duration
+	// isCompact is set once the packet has left a hop with the compact mark.
+	isCompact bool
+	now       time.Duration
 	// sender is the previous hop, at which the packet arrived at senderArrivalTime and left at leaveTime.
 	sender                       *hop
 	senderArrivalTime, leaveTime time.Duration
@@ -189,8 +191,10 @@ func (w *walk) applyFaults(injected []timedFault, result *effects) {
 			if share > 0 {
 				result.lostShare += (1 - result.lostShare) * share
 			}
-		case vswitch.FaultStripMark, vswitch.FaultCorruptMark:
-			result.markLostShare += (1 - result.markLostShare) * share
+		case vswitch.FaultStripMark, vswitch.FaultCorruptMark, vswitch.FaultResetTTL:
+			if w.isMarkHitBy(fault.Kind) {
+				result.markLostShare += (1 - result.markLostShare) * share
+			}
 		case vswitch.FaultDelay:
 			result.delay += fault.Delay + fault.Jitter/2
 		case vswitch.FaultFragment:
@@ -201,9 +205,17 @@ func (w *walk) applyFaults(injected []timedFault, result *effects) {
 	}
 }
 
+// isMarkHitBy reports whether a fault of kind, which is one that damages marks, applies to the packet's kind of mark.
+func (w *walk) isMarkHitBy(kind vswitch.FaultKind) bool {
+	return kind == vswitch.FaultStripMark || w.isCompact == (kind == vswitch.FaultResetTTL)
+}
+
 func (w *walk) crossLink(from, to *step) {
 	var link, receiver effects
 	w.applyFaults(from.linkFaults, &link)
+	if w.isCompact && (w.limits.Probe || !from.hop.hasCompactMarks(w.now) || !to.hop.hasCompactMarks(w.now)) {
+		w.loseMark(1, from.hop)
+	}
 	w.now += link.delay
 	w.applyFaults(to.receiveFaults, &receiver)
 	if w.markedShare > 0 {
@@ -229,8 +241,9 @@ func (w *walk) crossLink(from, to *step) {
 
 func (w *walk) crossHop(at *step, isLast bool) {
 	var inside effects
-	w.applyFaults(at.hopFaults, &inside)
 	path := w.route.path
+	w.isCompact = w.isCompact || path.CompactAfter == at.hop.switchID
+	w.applyFaults(at.hopFaults, &inside)
 	if (isLast && path.EndsInDrop) || (path.MaxSizeSwitchID == at.hop.switchID && path.MaxSize != 0 && w.size > path.MaxSize) {
 		inside.lostShare = 1
 	}

@@ -22,6 +22,9 @@ const (
 	SwapIDs      Kind = "swap_ids"
 	StripMark    Kind = "strip_mark"
 	CorruptMark  Kind = "corrupt_mark"
+	ResetTTL     Kind = "reset_ttl"
+	FalseMark    Kind = "false_mark"
+	Retransmit   Kind = "retransmit"
 	Duplicate    Kind = "duplicate"
 	Fragment     Kind = "fragment"
 	HopDelay     Kind = "hop_delay"
@@ -175,13 +178,23 @@ func (f *Fault) IsSwitchProcessFault() bool {
 	return f.Kind == KillProcess || f.Kind == PauseProcess || f.Kind == StepClock && !f.IsControlPlaneFault()
 }
 
+// IsPartOfNetwork reports whether f describes how a healthy network works, so that a fault may be drawn for the same hop.
+func (f *Fault) IsPartOfNetwork() bool {
+	return f.Kind == ResetTTL || f.Kind == Retransmit || f.Kind == Kind(faults.UseOffload)
+}
+
+// IsOnLink reports whether f happens on the link, after the hop has logged the packet.
+func (f *Fault) IsOnLink() bool {
+	return f.OnLink || slices.Contains([]Kind{LinkDrop, LinkDelay, ResetTTL, FalseMark}, f.Kind)
+}
+
 // NeedsNextTunnel reports whether f applies only at a hop that sends its packets to another switch.
 func (f *Fault) NeedsNextTunnel() bool {
 	switch f.Kind {
-	case LinkDrop, LinkDelay, Reroute, SwapIDs, StripMark, CorruptMark:
+	case Reroute, SwapIDs, StripMark, CorruptMark:
 		return true
 	default:
-		return f.OnLink || f.Queue == "transmit"
+		return f.IsOnLink() || f.Queue == "transmit"
 	}
 }
 
@@ -234,6 +247,7 @@ func buildKindRules() map[Kind]kindRule {
 		SilentDrop: "", LinkDrop: "", LoggedDrop: "reason! mtu queue", ACLDeny: "rule_id rule_group",
 		ExhaustQueue: "queue! capacity packets_per_second", SwapIDs: "on_link", StripMark: "on_link", CorruptMark: "on_link",
 		Duplicate: "on_link", Fragment: "mtu", HopDelay: "delay!", LinkDelay: "delay!", Rewrite: "", Reroute: "to", Loop: "",
+		ResetTTL: "", FalseMark: "", Retransmit: "delay!",
 	} {
 		rule := kindRule{true, switchTargets, "duration probability direction next_hop min_size max_size later_fragments_only tcp_flags packet_interval mark_count " + keys}
 		if kind == Reroute {

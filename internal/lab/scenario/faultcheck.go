@@ -196,7 +196,7 @@ func (v *validator) completeFaultParameters(key string, fault *Fault, group *Flo
 		if (fault.Capacity == 0) != (fault.PacketsPerSecond == 0) {
 			v.reportf(key, "needs both capacity and packets_per_second, or neither for a queue that is always full")
 		}
-	case HopDelay, LinkDelay, SlowDisk:
+	case HopDelay, LinkDelay, Retransmit, SlowDisk:
 		if fault.Delay.P99 != 0 || fault.Kind == SlowDisk && fault.Delay.Maximum != 0 {
 			v.reportf(key+".delay", "is a distribution that kind %s does not take; see the kind's row in docs/lab.md", fault.Kind)
 		}
@@ -261,6 +261,7 @@ func (p Path) FindHops(fault *Fault) []int {
 			fault.Queue == pb.Queue_receive.String() && index == entryIndex ||
 			fault.Queue == pb.Queue_vm_nic.String() && (index != exitIndex || !exitsToVM) ||
 			fault.Kind == Takeover && (index == entryIndex || hop.Role != Router && hop.Role != Gateway) ||
+			fault.Kind == Retransmit && index != entryIndex ||
 			fault.Kind == Loop && len(hops) == 1 ||
 			fault.Kind == Migrate && (hop.Role != Hypervisor || len(hops) == 1)
 		if matches && !isUnsuitable {

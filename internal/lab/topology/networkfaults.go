@@ -29,7 +29,9 @@ func (p *Plan) compileFlowFaults(compiled *Faults, target *Flow, list []scenario
 			}
 			hopIndexes = hopIndexes[p.random.IntN(len(hopIndexes)):][:1]
 		}
-		drawnHops = append(drawnHops, hopIndexes...)
+		if !fault.IsPartOfNetwork() {
+			drawnHops = append(drawnHops, hopIndexes...)
+		}
 
 		// A tracer fault hits every trace of its switch, so in a fleet it does not begin before its flow.
 		var earlyStart time.Duration
@@ -126,13 +128,14 @@ var networkFaultKinds = map[scenario.Kind]vswitch.FaultKind{
 	scenario.Duplicate: vswitch.FaultDuplicate, scenario.Fragment: vswitch.FaultFragment,
 	scenario.HopDelay: vswitch.FaultDelay, scenario.LinkDelay: vswitch.FaultDelay,
 	scenario.Rewrite: vswitch.FaultRewrite, scenario.Reroute: vswitch.FaultReroute, scenario.Loop: vswitch.FaultLoop,
-	scenario.Takeover: vswitch.FaultTakeover,
+	scenario.Takeover: vswitch.FaultTakeover, scenario.ResetTTL: vswitch.FaultResetTTL,
+	scenario.FalseMark: vswitch.FaultFalseMark, scenario.Retransmit: vswitch.FaultRetransmit,
 }
 
 func buildNetworkFault(drawn occurrence) vswitch.Fault {
 	fault := vswitch.Fault{
 		ID: drawn.id, Kind: networkFaultKinds[drawn.Kind], Probability: *drawn.Probability,
-		OnLink:  drawn.OnLink || drawn.Kind == scenario.LinkDrop || drawn.Kind == scenario.LinkDelay,
+		OnLink:  drawn.IsOnLink(),
 		NextHop: drawn.NextHop, MinSize: drawn.MinSize, MaxSize: drawn.MaxSize, LaterFragmentsOnly: drawn.LaterFragmentsOnly,
 		TCPFlags: drawn.TCPFlags.Bits(), PacketInterval: drawn.PacketInterval, MarkCount: drawn.MarkCount,
 		Reason: pb.DropReason(pb.DropReason_value[drawn.Reason]), Queue: pb.Queue(pb.Queue_value[drawn.Queue]), MTU: drawn.MTU,

@@ -153,8 +153,8 @@ func (m *pathModel) recordLink(switchID, peer string, link pb.Link) {
 	lacksHeadroom := mtu != 0 && slices.ContainsFunc(m.flow.Sizes, func(size traffic.SizeRange) bool {
 		return int(size.Minimum) > mtu-packet.GetMarkOverhead(link) && (int(size.Minimum) <= mtu || canFragment)
 	})
-	if path.LosesMarkAfter == "" && (link == pb.Link_vxlan || lacksHeadroom) {
-		path.LosesMarkAfter = switchID
+	if path.CompactAfter == "" && (link == pb.Link_vxlan || lacksHeadroom) {
+		path.CompactAfter = switchID
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/scenario"
+	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/scenarios"
 )
@@ -107,6 +108,32 @@ func TestFlowsOfAFleetDoNotInterfere(t *testing.T) {
 				t.Errorf("%s: path = %+v, expected delivery after 4 to 8 hops", planned.Name, path)
 			}
 		}
+	}
+}
+
+func TestDefaultOverlaysNeedTheCompactMarkAndKeepTheirLossSites(t *testing.T) {
+	plan, lateCount := compileFile(t, "default-overlays.yaml", 0.01, 1), 0
+	for _, planned := range plan.Flows {
+		path := planned.Paths[0]
+		switch {
+		case path.CompactAfter == path.SwitchIDs[0]:
+		case planned.Group.Name == "mixed":
+			lateCount++
+		default:
+			t.Errorf("%s: path = %+v, expected the compact mark from the first hop on", planned.Name, path)
+		}
+	}
+	if lateCount == 0 {
+		t.Error("every mixed path has the compact mark from its first hop on, expected some to begin with the 16-byte mark")
+	}
+	sites := map[string]bool{}
+	for _, fault := range compileText(t, `
+flows: [{name: bulk, path: [a, b], arrivals: [{count: 20}], faults: [{kind: retransmit, hop: first, delay: 1ms}, {kind: silent_drop, hop: random}]}]
+`, 1, 1).Faults.Network {
+		sites[fault.SwitchID] = sites[fault.SwitchID] || fault.Fault.Kind == vswitch.FaultDrop
+	}
+	if !sites["a"] || !sites["b"] {
+		t.Errorf("hops with a loss = %v, expected the one with retransmissions too", sites)
 	}
 }
 
