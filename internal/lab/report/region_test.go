@@ -20,7 +20,7 @@ func TestZoneNoticeNeedsItsZoneAndCountsTheWorstReading(t *testing.T) {
 		},
 	}
 	traces := []checker.TraceResult{{Acknowledged: true, SubmitTime: at(11), Reference: reference.Result{DeadSwitchID: "host", DeadTime: at(10)}}}
-	expectValues(t, h, traces, map[string]string{"zone_notice_s": "null", "dead_switch_notice_s": "null"})
+	expectValues(t, h, traces, map[string]string{"zone_notice_s": "null", "incident_row_count": "null", "dead_switch_notice_s": "null"})
 	h.IncidentReadings = append(h.IncidentReadings,
 		history.IncidentReading{Time: at(17), Zones: []string{"zone-1"}, OutageTraceCounts: []int{1, 990}},
 		history.IncidentReading{Time: at(18), Zones: []string{"zone-1"}, OutageTraceCounts: []int{5, 900, 15, 80}})

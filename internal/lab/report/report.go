@@ -90,7 +90,7 @@ type Results struct {
 	DeadSwitchNotice                      Seconds `json:"dead_switch_notice_s"`
 	DeadSwitchWaitP99                     Seconds `json:"dead_switch_wait_p99_s"`
 	ZoneNotice                            Seconds `json:"zone_notice_s"`
-	IncidentRowCount                      int     `json:"incident_row_count"`
+	IncidentRowCount                      *int    `json:"incident_row_count"`
 	SustainedTracesPerSecond              float64 `json:"sustained_traces_per_second"`
 	ReferenceWaitP50                      Seconds `json:"reference_wait_p50_s"`
 	ReferenceWaitP99                      Seconds `json:"reference_wait_p99_s"`

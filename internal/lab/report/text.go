@@ -40,8 +40,12 @@ func (r *Report) WriteText(writer io.Writer) error {
 	if r.DeadSwitchTraceCount > 0 {
 		fmt.Fprintf(table, "dead switches\t%d traces, wait p99 %s; shown in incidents after %s\n", r.DeadSwitchTraceCount, r.DeadSwitchWaitP99, r.DeadSwitchNotice)
 	}
-	if r.ZoneNotice != 0 {
-		fmt.Fprintf(table, "zone loss\tshown in incidents after %s, in at most %d rows\n", r.ZoneNotice, r.IncidentRowCount)
+	switch {
+	case r.ZoneNotice == 0:
+	case r.IncidentRowCount == nil:
+		fmt.Fprintln(table, "zone loss\tnever shown in incidents")
+	default:
+		fmt.Fprintf(table, "zone loss\tshown in incidents after %s, in at most %d rows\n", r.ZoneNotice, *r.IncidentRowCount)
 	}
 	if r.AffectedCount > 0 {
 		fmt.Fprintf(table, "affected\t%d traces, excess p99 %s, maximum %s; the others p99 %s\n",

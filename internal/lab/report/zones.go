@@ -14,13 +14,13 @@ const coveredShare = 0.99
 // measureZoneLosses sets the largest notice delay and row count of the zone losses of h. It returns when the incidents
 // first named the zone of each switch that lost its power.
 func (r *Report) measureZoneLosses(h *history.History) (noticeTimes map[string]ledger.Time) {
-	noticeTimes = map[string]ledger.Time{}
+	noticeTimes, r.IncidentRowCount = map[string]ledger.Time{}, new(0)
 	for _, loss := range h.Run.ZoneLosses {
 		delay := checker.Infinite
 		for _, reading := range h.IncidentReadings {
 			if loss.Contains(reading.Time) && slices.Contains(reading.Zones, loss.Zone) {
 				delay = min(delay, reading.Time.Sub(loss.Start))
-				r.IncidentRowCount = max(r.IncidentRowCount, countCoveringRows(reading.OutageTraceCounts))
+				*r.IncidentRowCount = max(*r.IncidentRowCount, countCoveringRows(reading.OutageTraceCounts))
 			}
 		}
 		r.ZoneNotice = max(r.ZoneNotice, Seconds(delay))
@@ -34,6 +34,9 @@ func (r *Report) measureZoneLosses(h *history.History) (noticeTimes map[string]l
 				}
 			}
 		}
+	}
+	if r.ZoneNotice == Seconds(checker.Infinite) {
+		r.IncidentRowCount = nil // No number of rows shows the zone.
 	}
 	return noticeTimes
 }

@@ -253,7 +253,9 @@ func (w *worker) emitPackets() (emissionCount int) {
 			continue
 		}
 		if running.isPaused(emission.Time) {
-			w.skipCount++
+			if !running.source.injector.IsPoweredOff() { // A guest without power would send nothing anyway.
+				w.skipCount++
+			}
 			continue
 		}
 		if running.isThinnedOut(&emission) {
