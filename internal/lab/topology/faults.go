@@ -96,6 +96,11 @@ type occurrence struct {
 	start, end time.Duration
 }
 
+// isLastingOffload reports whether o gives every agent of its switches an offload.
+func (o *occurrence) isLastingOffload() bool {
+	return o.Kind == scenario.Kind(faults.UseOffload) && o.start == 0 && o.end == 0 && *o.Probability == 1
+}
+
 // drawOccurrences returns the repetitions of fault, whose times count from origin. A lasting fault without a start
 // begins at earlyStart, so that it is active before the first packet.
 func (p *Plan) drawOccurrences(fault *scenario.Fault, origin, earlyStart time.Duration) []occurrence {

@@ -63,6 +63,16 @@ func (p *Plan) compileHopFault(compiled *Faults, target *Flow, hopIndex int, dra
 	} else if slices.Contains(switchIDs, drawn.Hop) {
 		switchIDs = []string{drawn.Hop}
 	}
+	if drawn.isLastingOffload() {
+		// Thousands of flows share a gateway, which would consult the fault of each for every message.
+		switchIDs = slices.DeleteFunc(slices.Clone(switchIDs), func(id string) bool { return p.switchesByID[id].hasOffload })
+		for _, id := range switchIDs {
+			p.switchesByID[id].hasOffload = true
+		}
+		if len(switchIDs) == 0 {
+			return nil
+		}
+	}
 	if !drawn.IsNetworkFault() {
 		p.addSwitchFault(compiled, drawn, switchIDs)
 		return nil

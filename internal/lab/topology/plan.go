@@ -53,6 +53,8 @@ type Switch struct {
 	zone, rack    string
 	// partner is the other switch of its failover pair, or nil.
 	partner *Switch
+	// hasOffload is set if a use_offload fault covers the whole run.
+	hasOffload bool
 }
 
 // Flow is one arrival of a flow group.
