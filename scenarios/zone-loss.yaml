@@ -78,7 +78,7 @@ flows:
   - <<: *automation
     name: automation-offload
     report_groups: [automation, offload]
-    traffic: {pattern: burst, burst_size: 4, packets_per_second: 20}
+    traffic: {pattern: burst, burst_size: 3, packets_per_second: 30}
     faults: &offload_faults
       - {kind: use_offload, hop: first}
       - {kind: use_offload, hop: last}
