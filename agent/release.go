@@ -30,6 +30,10 @@ func (s *Session) startRelease(request *pb.Release) {
 // release removes a trace. If a conditional request would discard records, they are sent instead.
 func (s *Session) release(request *pb.Release) {
 	if request.StoredRecordCount != nil && s.agent.hasUnstoredRecords(request) {
+		// The marks of other traces of the flow would otherwise add a record before each further request.
+		if t := s.agent.traces[mark.Tag(request.GetTag())]; t != nil {
+			t.releaseClaims()
+		}
 		s.queueRefusal(&pb.HopStatus{Tag: request.GetTag(), ReleaseDeclined: true})
 		if current := s.subscriptions[mark.Tag(request.GetTag())]; current != nil {
 			current.nextSequence = 0

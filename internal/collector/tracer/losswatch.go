@@ -106,6 +106,7 @@ func (t *Tracer) watchForLoss() {
 	if t.phase != marking {
 		return
 	}
+	t.checkDeliveries()
 	// No hop can see a link that loses every packet, or a hop that does not answer.
 	if !t.hasOrigin(func(o *origin) bool { return o.sampler.GetMarkedCount() > 0 && !t.hasDelivery(o.GetDirection()) }) {
 		w.undeliveredSince = unset

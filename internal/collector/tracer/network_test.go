@@ -60,6 +60,8 @@ type network struct {
 	// No batch is sent before holdEnd. reorderDelay is added to the delay of each batch without a watermark.
 	holdEnd, reorderDelay time.Duration
 	dropsBatch            func(*chainSwitch, *pb.RecordBatch) bool
+	// dropsClaims selects the switches whose claims are lost.
+	dropsClaims func(*chainSwitch) bool
 	// recordLimit is the tracer's Config.RecordLimit, and refusesWrite selects the writes that the store refuses for good.
 	recordLimit         uint32
 	refusesWrite        func(*pb.TraceUpdate) bool
@@ -119,6 +121,8 @@ type chainSwitch struct {
 	linkDelay, outageStart time.Duration
 	// The faults: refuse rules, answer no collector, deny or lose packets, and lose or strip them on the next link.
 	refuses, isUnreachable, denies, losesOnLink, stripsOnLink bool
+	// sendsCompact is set if the next link carries only the compact mark.
+	sendsCompact bool
 	// dropsMark selects the marked packets that the next link loses, by the number of marks so far.
 	dropsMark func(markCount int) bool
 	// dropsPacket is called for every packet on the next link, marked or not.
@@ -173,9 +177,16 @@ func newNetwork(tb testing.TB, armAhead bool) *network {
 func (n *network) addSwitch(armAhead bool) *chainSwitch {
 	index := len(n.switches)
 	s := &chainSwitch{network: n, id: fmt.Sprint("s", index), armingDelay: armingDelay, recordDelay: time.Duration(200+10*index) * time.Millisecond}
-	s.Agent = agent.New(agent.Config{Datapath: s, Clock: n, ArmPerTrace: !armAhead, HooksAllPackets: true, HasFingerprints: true, AcceptsProbeProtocol: true, NewEpoch: n.newEpoch})
+	s.Agent = agent.New(s.makeConfig(armAhead))
 	n.switches = append(n.switches, s)
 	return s
+}
+
+func (s *chainSwitch) makeConfig(armAhead bool) agent.Config {
+	return agent.Config{
+		Datapath: s, Clock: s.network, NewEpoch: s.network.newEpoch, ArmPerTrace: !armAhead,
+		HooksAllPackets: true, HasFingerprints: true, HasCompactMarks: true, AcceptsProbeProtocol: true,
+	}
 }
 
 // startTracer replaces the tracer, as a takeover does.
@@ -250,6 +261,11 @@ func (n *network) advance() {
 	for _, request := range actions.Requests {
 		n.messageCount++
 		s := n.switches[request.SwitchID[1]-'0']
+		for _, subscribe := range request.Message.GetSubscribes() {
+			if n.dropsClaims != nil && n.dropsClaims(s) {
+				subscribe.Claims = nil
+			}
+		}
 		n.AfterFunc(messageDelay, func() {
 			if s.isUnreachable {
 				n.tracer.HandleConnectionFailure(n.now, s.id, errors.New("connection refused"))
@@ -342,6 +358,10 @@ func (n *network) continueVisit(path []*chainSwitch, visit agent.Visit, packet *
 		return true
 	}
 	encodedMark := visit.AppendMark(nil)
+	if s.sendsCompact {
+		encodedMark = nil
+	}
+	packet.HasCompactMark = encodedMark == nil && s.ReserveCompactMark(visit, path[1].id, packet)
 	if s.LeaveToTunnel(visit, path[1].id, pb.Link_geneve, encodedMark, packet); s.losesOnLink || s.dropsPacket != nil && s.dropsPacket() {
 		return false
 	}
@@ -349,7 +369,7 @@ func (n *network) continueVisit(path []*chainSwitch, visit agent.Visit, packet *
 		return false
 	}
 	if s.stripsOnLink {
-		encodedMark = nil
+		encodedMark, packet.HasCompactMark = nil, false
 	}
 	arrive := func() bool {
 		return n.continueVisit(path[1:], path[1].ArriveFromTunnel(s.id, pb.Link_geneve, encodedMark, packet), packet)

@@ -22,6 +22,7 @@ type subscription struct {
 	leaseEnd          time.Duration
 	counterCount      int
 	queryCount        int
+	claimRevision     int
 	reportsDepartures bool
 	hasProbeCheck     bool
 	recordLimit       uint32
@@ -32,7 +33,7 @@ func (t *Tracer) getDesiredSubscription(s *session) subscription {
 	desired := subscription{
 		flushInterval: timing.slowFlushInterval, leaseEnd: t.computeAttachmentEnd(), counterCount: len(s.counters) + s.replyCounterCount,
 		reportsDepartures: s.departureTime != unset, recordLimit: t.admission.recordLimit, release: s.release,
-		hasProbeCheck: t.findUncountedOrigin(s) != nil, queryCount: s.epoch.CountAskedQueries(),
+		hasProbeCheck: t.findUncountedOrigin(s) != nil, queryCount: s.epoch.CountAskedQueries(), claimRevision: s.epoch.GetClaimRevision(),
 	}
 	switch {
 	case t.phase == attaching:
@@ -110,7 +111,7 @@ func (t *Tracer) computeSubscribeTime(s *session) time.Duration {
 		return min(max(s.needs.statusTime, s.subscribeTime+s.allowance), s.computeRetryTime())
 	case s.isOnPath && !s.status.GetArmsAhead() && s.epoch != nil && s.statusCount < maxClockProbeCount && s.epoch.MeasureClockUncertainty() > timing.maxClockUncertainty:
 		return min(s.needs.statusTime, s.statusTime+timing.statusPollInterval)
-	case s.status.GetState() != pb.ArmState_armed || s.hasPendingCounter() ||
+	case s.status.GetState() != pb.ArmState_armed || s.hasPendingCounter() || len(s.epoch.ListOpenClaims()) > 0 ||
 		t.hasOrigin(func(o *origin) bool { return o.session == s && !o.isClosed && !o.isOpen() }):
 		return min(s.needs.statusTime, s.statusTime+timing.unsettledPollInterval)
 	case s.isOnPath:
@@ -179,6 +180,9 @@ func (t *Tracer) buildSubscribe(s *session) *pb.Subscribe {
 		request.FingerprintQueries = s.epoch.ListOpenQueries()
 	}
 	if s.epoch != nil {
+		if request.Claims = s.epoch.ListOpenClaims(); len(request.Claims) > 0 {
+			request.ClaimEpoch = s.epoch.ID()
+		}
 		request.ResumeEpoch = s.epoch.ID()
 		request.ResumeSequence, _ = s.epoch.FindFirstMissing()
 	}

@@ -38,6 +38,8 @@ type session struct {
 	isReleased bool
 	// armTime is when the switch was last seen to become armed.
 	armTime time.Duration
+	// claimTime is when it last confirmed a claim.
+	claimTime time.Duration
 
 	// unansweredSince is the time of the oldest request without a reply, or of a connection failure.
 	unansweredSince time.Duration

@@ -55,6 +55,8 @@ var timing = struct {
 	lossGapTime time.Duration
 	// While packets are lost, all hops are asked for watermarks at intervals of minRoundInterval or more.
 	minRoundInterval time.Duration
+	// Behind the compact mark, the deliveries are compared with the marks at intervals of deliveryCheckInterval or more.
+	deliveryCheckInterval time.Duration
 	// A trace that waits for loss reads its counters every lossPollInterval, and marks at the full rate until
 	// lossRiseTimeout after they last rose.
 	lossPollInterval, lossRiseTimeout time.Duration
@@ -114,7 +116,7 @@ var timing = struct {
 	silentLinkTimeout: 6 * time.Second,
 
 	lastingLossTime: 5 * time.Second, recentLossTime: 3 * time.Second, sparseLossTime: 10 * time.Second, lossGapTime: 700 * time.Millisecond,
-	minRoundInterval: 1500 * time.Millisecond, lossPollInterval: time.Second, lossRiseTimeout: 2 * time.Second,
+	minRoundInterval: 1500 * time.Millisecond, lossPollInterval: time.Second, lossRiseTimeout: 2 * time.Second, deliveryCheckInterval: 500 * time.Millisecond,
 
 	markingReviewInterval: 500 * time.Millisecond, awaitedReviewInterval: 900 * time.Millisecond, readingReviewInterval: 1500 * time.Millisecond,
 	idleReviewInterval: 6 * time.Second,

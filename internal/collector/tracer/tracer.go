@@ -125,6 +125,7 @@ type Tracer struct {
 
 	spread     spread
 	loss       lossWatch
+	compact    compactLinks
 	review     review
 	ending     ending
 	attachment attachment
@@ -224,9 +225,15 @@ func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.Hop
 		return nil
 	}
 	status = t.refuseProbesInStatus(status)
+	revision := t.log.GetCompactRevision()
 	if err := t.log.AddStatus(switchID, status, now, t.computeTraceAge(time.Duration(status.GetRequestTime()))); err != nil {
 		return err
 	}
+	if t.log.GetCompactRevision() != revision {
+		s.claimTime = t.now
+		t.review.noteChange(moderateChange)
+	}
+	t.compact.noteStatus(t.now, status)
 	t.review.noteChange(t.classifyStatus(s, status))
 	t.review.noteReport(t.now, switchID)
 	t.endLocalFailure(s)
@@ -287,6 +294,7 @@ func (t *Tracer) Advance(now time.Duration) Actions {
 	} else {
 		t.drive()
 	}
+	t.claimDepartures()
 	t.updateAdmission()
 	for _, s := range t.sessions {
 		t.sendRequests(s)

@@ -62,7 +62,12 @@ func (l *Log) internCounter(epoch *Epoch, eventIndex, flowIndex uint16) uint16 {
 	if recent := c.recentNumbers[eventIndex]; recent != 0 && c.get(recent).key.epochIndex == epoch.index && c.get(recent).key.flowIndex == flowIndex {
 		return recent
 	}
-	event := l.events[eventIndex]
+	c.recentNumbers[eventIndex] = c.intern(epoch, l.events[eventIndex], flowIndex)
+	return c.recentNumbers[eventIndex]
+}
+
+// intern is Log.internCounter for any event.
+func (c *flowCounters) intern(epoch *Epoch, event *pb.Event, flowIndex uint16) uint16 {
 	key := counterKey{epoch.index, flowIndex, event.GetKind(), event.GetPeer()}
 	if event.GetFragmentOffset() != 0 || event.GetKind() == pb.EventKind_error {
 		return 0
@@ -74,7 +79,6 @@ func (l *Log) internCounter(epoch *Epoch, eventIndex, flowIndex uint16) uint16 {
 		c.list = append(c.list, flowCounter{key: key})
 		c.numbers[key] = uint16(len(c.list))
 	}
-	c.recentNumbers[eventIndex] = c.numbers[key]
 	return c.numbers[key]
 }
 
@@ -139,6 +143,9 @@ func (l *Log) findCounterNumber(epoch *Epoch, sequence uint32) uint16 {
 		if run.epochIndex == epoch.index && sequence-run.firstSequence < uint32(len(run.records)) {
 			return run.records[sequence-run.firstSequence].counterNumber
 		}
+	}
+	if index, found := epoch.visits.search(sequence); found {
+		return epoch.visits.unjoined[index].counterNumber
 	}
 	return 0
 }

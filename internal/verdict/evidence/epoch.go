@@ -23,7 +23,7 @@ type Epoch struct {
 	// watermarkBounds is the result of WatermarkBounds, if hasWatermarkBounds is set.
 	watermarkBounds    timeRange
 	hasWatermarkBounds bool
-	// held has the records that arrived; accounted has the declared gaps too.
+	// held has the records that arrived and have a packet ID. accounted also has the unjoined visits and the declared gaps.
 	held, accounted sequenceSet
 	// waitingWatermarks lack some of their records. They are ordered by time.
 	waitingWatermarks []*pb.Watermark
@@ -40,6 +40,8 @@ type Epoch struct {
 	// hasFingerprints is that of the latest status.
 	hasFingerprints bool
 	queries         queryState
+	claims          claimState
+	visits          epochVisits
 	// end is set once a later agent has said how the epoch ended.
 	end *pb.EndedEpoch
 	// lastLeaveTime is the time of the latest leave to a tunnel, and lastMarkTime of the latest arrive from a port.
@@ -58,9 +60,9 @@ func (e *Epoch) Watermark() *pb.Watermark {
 }
 
 // WatermarkBounds returns the earliest and the latest time, on the collector's clock, of the watermark that has
-// passed. Both are fact.DistantPast if there is none. e may be nil.
+// passed. Both are fact.DistantPast if there is none, or it is stale. e may be nil.
 func (e *Epoch) WatermarkBounds() (earliest, latest time.Duration) {
-	if e == nil || !e.hasWatermarkBounds {
+	if e == nil || !e.hasWatermarkBounds || e.HasStaleWatermark() {
 		return time.Duration(fact.DistantPast), time.Duration(fact.DistantPast)
 	}
 	return time.Duration(e.watermarkBounds.start), time.Duration(e.watermarkBounds.end)
@@ -82,7 +84,7 @@ func (e *Epoch) FindFirstMissing() (sequence uint32, wasSent bool) {
 // checkCompleteness notes whether the epoch has ended and exactly the records that it made are held.
 func (e *Epoch) checkCompleteness() {
 	count := e.end.GetRecordCount()
-	e.facts.IsComplete = e.end.GetIsComplete() && len(e.facts.GetGaps()) == 0 && e.held.countPrefix() == count && len(e.held) == int(min(count, 1))
+	e.facts.IsComplete = e.end.GetIsComplete() && len(e.facts.GetGaps()) == 0 && e.accounted.countPrefix() == count && len(e.accounted) == int(min(count, 1))
 }
 
 // MeasureClockUncertainty returns the width of the narrowest clock sample.
@@ -179,6 +181,9 @@ func (e *Epoch) advanceWatermark() (passed []*pb.Watermark) {
 	e.waitingWatermarks = slices.DeleteFunc(e.waitingWatermarks, func(waiting *pb.Watermark) bool {
 		if waiting.GetRecordCount() > accountedCount {
 			return false
+		}
+		if e.visits.contradicts(waiting) {
+			return true
 		}
 		if latest := e.facts.GetWatermark(); latest == nil || compareWatermarks(waiting, latest) >= 0 {
 			e.facts.Watermark = waiting

@@ -42,7 +42,7 @@ type eventKey struct {
 	receiveDelayExponent                       uint32
 	markMissing, receiveDelayed, isRuleUnknown bool
 	isFlooded, isRouted                        bool
-	isAddressed                                bool
+	isAddressed, hasCompactMark                bool
 	peer, ruleID, ruleGroup, ruleText          string
 	isDefaultDeny                              bool
 	ruleName, allowGroups                      string
@@ -83,6 +83,7 @@ type Log struct {
 	runs         []recordRun
 	recordCount  int
 	counters     flowCounters
+	join         joinState
 	// foreignFlowIndexes has the first flow of each packet that the latest summary has excluded for a reused tuple or a shared mark.
 	foreignFlowIndexes map[mark.PacketID]uint16
 	// queries has the fingerprint queries of all summaries so far, and deficitEnds the last marks of those of checkDeficit.
@@ -174,6 +175,10 @@ func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime, tra
 		}
 		ended.checkCompleteness()
 	}
+	hasNewClaim := epoch.addClaimStatuses(status)
+	if hasJoined := l.joinVisits(); hasJoined || hasNewClaim {
+		l.join.revision++
+	}
 	return nil
 }
 
@@ -182,7 +187,7 @@ func (l *Log) AddBatch(switchID string, batch *pb.RecordBatch) error {
 	if err := wire.ValidateBatch(batch); err != nil {
 		return err
 	}
-	if l.recordCount+len(batch.GetSequenceDeltas()) > maxRecordCount ||
+	if l.CountRecords()+len(batch.GetSequenceDeltas()) > maxRecordCount ||
 		len(l.events)+2*len(batch.GetEvents()) > maxTableSize || len(l.tuples)+len(batch.GetFlows()) > maxTableSize {
 		return ErrLogFull
 	}
@@ -198,35 +203,7 @@ func (l *Log) AddBatch(switchID string, batch *pb.RecordBatch) error {
 		}
 		flowIndexes[index] = l.internFlow(tuple)
 	}
-	eventIndexes := make([]uint16, len(batch.GetEvents()))
-	for index, event := range batch.GetEvents() {
-		eventIndexes[index] = l.internEvent(event)
-	}
-	// run gets the new records with consecutive sequence numbers. All runs of the batch share one allocation.
-	run := recordRun{epochIndex: epoch.index}
-	remainingCount := len(batch.GetSequenceDeltas()) + 1
-	for row := range wire.Records(batch) {
-		if remainingCount--; epoch.held.contains(row.Sequence) {
-			continue
-		}
-		if run.records == nil {
-			run.firstSequence, run.records = row.Sequence, make([]storedRecord, 0, remainingCount)
-		} else if row.Sequence != run.firstSequence+uint32(len(run.records)) {
-			l.addRun(epoch, run)
-			run.firstSequence, run.records = row.Sequence, run.records[len(run.records):]
-		}
-		added := storedRecord{
-			time: int64(row.Time), packetID: row.PacketID, size: row.Size, eventIndex: eventIndexes[row.EventIndex], flowIndex: flowIndexes[row.FlowIndex],
-			fingerprint: row.Fingerprint,
-		}
-		if row.FlowCount != 0 {
-			added.flowCount, added.counterNumber = uint32(row.FlowCount), l.internCounter(epoch, added.eventIndex, added.flowIndex)
-		}
-		run.records = append(run.records, added)
-	}
-	if run.records != nil {
-		l.addRun(epoch, run)
-	}
+	l.addRecords(epoch, batch, flowIndexes)
 	for _, gap := range batch.GetGaps() {
 		epoch.addGap(gap)
 	}
@@ -237,8 +214,51 @@ func (l *Log) AddBatch(switchID string, batch *pb.RecordBatch) error {
 	for _, passed := range epoch.advanceWatermark() {
 		l.addReadings(epoch, passed)
 	}
+	l.joinVisits()
 	epoch.checkCompleteness()
 	return nil
+}
+
+// addRecords adds the records of batch that epoch does not hold. flowIndexes has the log's index of each flow of batch.
+func (l *Log) addRecords(epoch *Epoch, batch *pb.RecordBatch, flowIndexes []uint16) {
+	// eventIndexes has the log's index of each event of batch plus 1, or 0 until a record with a packet ID has that event.
+	eventIndexes := make([]uint16, len(batch.GetEvents()))
+	// run gets the new records with consecutive sequence numbers. All runs of the batch share one allocation.
+	run := recordRun{epochIndex: epoch.index}
+	remainingCount := len(batch.GetSequenceDeltas()) + 1
+	for row := range wire.Records(batch) {
+		if remainingCount--; epoch.held.contains(row.Sequence) {
+			continue
+		}
+		event := batch.Events[row.EventIndex]
+		added := storedRecord{time: int64(row.Time), packetID: row.PacketID, size: row.Size, flowIndex: flowIndexes[row.FlowIndex], fingerprint: row.Fingerprint}
+		if row.PacketID.IsVisitNumber() {
+			if row.FlowCount != 0 {
+				added.flowCount, added.counterNumber = uint32(row.FlowCount), l.counters.intern(epoch, event, added.flowIndex)
+			}
+			if !epoch.accounted.contains(row.Sequence) {
+				l.addVisitRecord(epoch, visitRecord{added, row.Sequence, event})
+			}
+			continue
+		}
+		if run.records == nil {
+			run.firstSequence, run.records = row.Sequence, make([]storedRecord, 0, remainingCount)
+		} else if row.Sequence != run.firstSequence+uint32(len(run.records)) {
+			l.addRun(epoch, run)
+			run.firstSequence, run.records = row.Sequence, run.records[len(run.records):]
+		}
+		if eventIndexes[row.EventIndex] == 0 {
+			eventIndexes[row.EventIndex] = l.internEvent(event) + 1
+		}
+		added.eventIndex = eventIndexes[row.EventIndex] - 1
+		if row.FlowCount != 0 {
+			added.flowCount, added.counterNumber = uint32(row.FlowCount), l.internCounter(epoch, added.eventIndex, added.flowIndex)
+		}
+		run.records = append(run.records, added)
+	}
+	if run.records != nil {
+		l.addRun(epoch, run)
+	}
 }
 
 // addRun adds run, which is not empty and has no record that epoch holds.
@@ -253,6 +273,9 @@ func (l *Log) addRun(epoch *Epoch, run recordRun) {
 		switch event := l.events[added.eventIndex]; {
 		case event.GetKind() == pb.EventKind_leave && proof.IsTunnel(event.GetLink()):
 			epoch.lastLeaveTime = max(epoch.lastLeaveTime, added.time)
+			if event.GetHasCompactMark() {
+				l.addCompactLeave(epoch, &added)
+			}
 		case event.GetKind() == pb.EventKind_arrive && event.GetHopIndex() == 0:
 			epoch.lastMarkTime = max(epoch.lastMarkTime, added.time)
 		}
@@ -265,8 +288,9 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 	key := eventKey{
 		kind: event.GetKind(), link: event.GetLink(), hopIndex: event.GetHopIndex(), peer: event.GetPeer(),
 		fragmentOffset: event.GetFragmentOffset(), fragmentLength: event.GetFragmentLength(), isFlooded: event.GetIsFlooded(), isRouted: event.GetIsRouted(),
-		isAddressed: event.GetIsAddressed(),
-		markMissing: event.GetMarkMissing(), receiveDelayed: event.GetReceiveDelayed(), receiveDelayExponent: event.GetReceiveDelayExponent(),
+		isAddressed:    event.GetIsAddressed(),
+		hasCompactMark: event.GetHasCompactMark(), markMissing: event.GetMarkMissing() && !event.GetHasCompactMark(),
+		receiveDelayed: event.GetReceiveDelayed(), receiveDelayExponent: event.GetReceiveDelayExponent(),
 		reason: drop.GetReason(), queue: drop.GetQueue(), mtu: drop.GetMtu(), isRuleUnknown: drop.GetIsRuleUnknown(),
 		ruleID: drop.GetRuleId(), ruleGroup: drop.GetRuleGroup(), ruleText: drop.GetRuleText(),
 		ruleName: drop.GetRuleName(), isDefaultDeny: drop.GetIsDefaultDeny(), allowGroups: drop.GetAllowGroups(),
@@ -275,6 +299,10 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 	if !found {
 		if l.eventIndexes == nil {
 			l.eventIndexes = map[eventKey]uint16{}
+		}
+		if event.GetMarkMissing() != key.markMissing {
+			event = proto.CloneOf(event)
+			event.MarkMissing = key.markMissing
 		}
 		index = uint16(len(l.events))
 		l.eventIndexes[key] = index

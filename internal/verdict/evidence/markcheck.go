@@ -42,6 +42,7 @@ func (s *summarizer) checkMarks(links []*suspectLink) {
 			link.setMarkChecks(pb.MarkCheck_marks_unchecked)
 		}
 		s.doubtMarksBeforeStandbyCounters(link)
+		s.doubtUnclaimedStandbys(link)
 	}
 }
 

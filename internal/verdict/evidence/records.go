@@ -109,7 +109,7 @@ func (l *Log) compareRecords(left, right record) int {
 }
 
 // CountRecords returns the records that the log keeps in memory.
-func (l *Log) CountRecords() int { return l.recordCount }
+func (l *Log) CountRecords() int { return l.recordCount + l.join.unjoinedCount }
 
 // DiscardRecords frees the records, all of which must be stored. Their sequence numbers stay, so that a repeated
 // record is still recognized. The log must not be summarized afterwards.

@@ -55,7 +55,7 @@ func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	s.findOtherPorts()
 	s.findCopies()
 	s.findSlowLinks()
-	links := s.findSuspectLinks(s.collectPassages())
+	links := s.findSuspectLinks(s.withholdUnclaimed(s.collectPassages()))
 	s.checkMarks(links)
 	s.findMarkedLoss(links)
 	s.addBalances()

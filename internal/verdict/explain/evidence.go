@@ -116,6 +116,9 @@ var markCheckWording = map[pb.MarkCheck]string{
 	pb.MarkCheck_no_equal_packet_arrived: "no packet with their fingerprint arrived",
 	pb.MarkCheck_equal_packet_missing:    "as many packets with their fingerprint went missing",
 	pb.MarkCheck_fingerprint_awaited:     "nothing yet: a question about their fingerprints has no answer",
+	pb.MarkCheck_claim_awaited:           "nothing yet: the receiver has not reported on the flow's compact marks",
+	pb.MarkCheck_compact_mark_unread:     "nothing: the receiver does not read the compact mark",
+	pb.MarkCheck_claim_incomplete:        "nothing: the receiver's records of compact marks do not cover them",
 	pb.MarkCheck_marks_stripped:          "packets arrive without their marks",
 	pb.MarkCheck_only_marked_lost:        "only marked packets are lost",
 }

@@ -177,6 +177,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 			return "Before another trace, check what refuses a packet with the mark" + prefixIfSet(" ", formatCountedLocation(cause)) +
 				": an MTU without 28 bytes of headroom, or a middlebox that filters tunnel options."
 		}
+		if cause.GetDetail() == proof.UnreadCompactMarkDetail {
+			return "Upgrade the agent of " + hop + " to one that reads the compact mark, then rerun the trace."
+		}
 		return "Check what removes or changes the mark" + prefixIfSet(" ", formatCountedLocation(cause)) +
 			": a tunnel that cannot carry it, no MTU headroom, or a middlebox."
 	case pb.InconclusiveReason_mark_unverified:

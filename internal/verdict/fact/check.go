@@ -47,8 +47,8 @@ func (s *Set) ExplainShortWait(pending Result) *Fact {
 	return outage
 }
 
-// explainEnd returns the result of a premise that needs more of e, which has ended.
-func (s *Set) explainEnd(e *Epoch) Result {
+// ExplainEnd returns the result of a premise that needs more of e, which has ended.
+func (s *Set) ExplainEnd(e *Epoch) Result {
 	if restart := e.Hop.FindCause(Always, Restarted); restart != nil {
 		return e.Hop.Fail(restart)
 	}
@@ -61,7 +61,7 @@ func (s *Set) CheckConfirmed(e *Epoch) Result {
 	case e.GetConfirmed():
 		return Result{}
 	case e.HasEnded():
-		return s.explainEnd(e)
+		return s.ExplainEnd(e)
 	}
 	return e.Hop.Await(DistantPast)
 }
@@ -113,7 +113,7 @@ func (s *Set) CheckProcessed(e *Epoch, interval Interval) Result {
 	case e.covers(Processed, interval):
 		return Result{}
 	case e.HasEnded():
-		return s.explainEnd(e)
+		return s.ExplainEnd(e)
 	}
 	result := e.Hop.Await(min(interval.End.Latest(), DistantFuture))
 	result.Cause = cmp.Or(result.Cause, e.Hop.FindCause(interval, Stalled))

@@ -78,6 +78,8 @@ const (
 	FloodUnreported
 	// ProbesUnsupported: the switch may discard a probe's tunnel header without a record.
 	ProbesUnsupported
+	// CompactMarkUnread: the switch takes a packet with the compact mark for unmarked.
+	CompactMarkUnread
 )
 
 // Fact is a statement about one switch for an interval.

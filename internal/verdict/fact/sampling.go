@@ -241,7 +241,7 @@ func (s *Set) checkStallsReported(sampling *Sampling) Result {
 	}
 	for _, epoch := range sampling.Hop.Epochs {
 		if epoch.HasEnded() && !IsClosed(FindSampler(epoch.GetWatermark().GetSamplers(), index).GetState()) {
-			return s.explainEnd(epoch)
+			return s.ExplainEnd(epoch)
 		}
 	}
 	if IsClosed(sampling.Final.GetState()) {
@@ -264,7 +264,7 @@ func (s *Set) CheckUninterrupted(sampling *Sampling) Result {
 	}
 	for _, epoch := range h.Epochs {
 		if epoch.HasEnded() && !IsClosed(FindSampler(epoch.GetWatermark().GetSamplers(), slices.Index(s.Evidence.Origins, sampling.Origin)).GetState()) {
-			return s.explainEnd(epoch)
+			return s.ExplainEnd(epoch)
 		}
 	}
 	if restart := h.FindCause(Always, Restarted); restart != nil && len(h.Epochs) == 1 {

@@ -69,6 +69,7 @@ type linkFactKey struct {
 // senderDetails has the detail of each kind of fact that getLinkFact states about one switch.
 var senderDetails = map[fact.Kind]string{
 	fact.CopiesDiverged: DivergedCopiesDetail, fact.FloodUnreported: UnreportedFloodDetail, fact.ProbesUnsupported: UnsupportedProbesDetail,
+	fact.CompactMarkUnread: UnreadCompactMarkDetail,
 }
 
 // getLinkFact returns one fact for all packets that lost their mark from sender to receiver. kind is fact.MarkRemoved or

@@ -989,7 +989,7 @@ type Release struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"fixed64,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	// If set, the first stored_record_count records of stored_epoch are stored. An agent that has any other record
-	// keeps the trace and replies with release_declined.
+	// keeps the trace, without its claims, and replies with release_declined.
 	StoredRecordCount *uint32 `protobuf:"varint,2,opt,name=stored_record_count,json=storedRecordCount,proto3,oneof" json:"stored_record_count,omitempty"`
 	StoredEpoch       uint64  `protobuf:"fixed64,3,opt,name=stored_epoch,json=storedEpoch,proto3" json:"stored_epoch,omitempty"`
 	unknownFields     protoimpl.UnknownFields

@@ -1,0 +1,274 @@
+package evidence
+
+import (
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A hop logs a packet with the compact mark only for the traces that have claimed its flow. So its silence says something only
+// about the packets that a confirmed claim covers.
+
+// claimMargin starts a claim early, so that it still covers its first packet when the clock samples change.
+const claimMargin = int64(20 * time.Millisecond)
+
+// CompactDeparture is a packet that left with the compact mark.
+type CompactDeparture struct {
+	// Origin has marked the packet.
+	Origin   *pb.Origin
+	SenderID string
+	Flow     flow.Tuple
+	PacketID uint32
+	// HopIndex is that of the sender.
+	HopIndex uint32
+	// StartTime is not after the packet reached the sender, on the collector's clock.
+	StartTime int64
+}
+
+// claim is a pb.Claim that the collector has asked for.
+type claim struct {
+	message  *pb.Claim
+	selector flow.Selector
+}
+
+// claimState is the claims at one epoch.
+type claimState struct {
+	// isSupported is HopStatus.has_compact_marks.
+	isSupported bool
+	requested   []claim
+	statuses    map[uint64]*pb.ClaimStatus
+	// recordCount is the highest of statuses.
+	recordCount uint32
+	// revision rises with each change of requested.
+	revision int
+}
+
+// addClaimStatuses reports whether status has confirmed anything new. Each pb.ClaimStatus stays true, so their order does not matter.
+func (e *Epoch) addClaimStatuses(status *pb.HopStatus) (hasChanged bool) {
+	c := &e.claims
+	c.isSupported = status.GetHasCompactMarks()
+	for _, confirmed := range status.GetClaims() {
+		if known := c.statuses[confirmed.GetClaimId()]; known != nil && known.GetSince() <= confirmed.GetSince() {
+			continue
+		}
+		if c.statuses == nil {
+			c.statuses = map[uint64]*pb.ClaimStatus{}
+		}
+		c.statuses[confirmed.GetClaimId()], c.recordCount, hasChanged = confirmed, max(c.recordCount, confirmed.GetRecordCount()), true
+	}
+	return hasChanged
+}
+
+// RequestClaim makes sure that a claim at e covers departure, if e supports claims and its clock is known.
+func (e *Epoch) RequestClaim(departure *CompactDeparture) { e.requestClaim(departure) }
+
+func (e *Epoch) requestClaim(departure *CompactDeparture) *pb.Claim {
+	c := &e.claims
+	if !c.isSupported || !e.clock.IsKnown() {
+		return nil
+	}
+	index := slices.IndexFunc(c.requested, func(known claim) bool { return known.covers(departure) })
+	if index < 0 {
+		index, c.requested = len(c.requested), append(c.requested, buildClaim(departure))
+	}
+	found := &c.requested[index]
+	if since := e.clock.FindTimeBefore(departure.StartTime); since < found.message.GetSince() {
+		// A request that has the earlier message may not have been sent yet.
+		earlier := found.message
+		found.message = &pb.Claim{
+			ClaimId: earlier.GetClaimId(), Peer: earlier.GetPeer(), Flow: earlier.GetFlow(), HopIndex: earlier.GetHopIndex(), PacketId: earlier.GetPacketId(),
+			Since: since - claimMargin,
+		}
+		c.revision++
+	}
+	return found.message
+}
+
+// covers takes a flow without ports for that of a later fragment, which the agent matches by its addresses.
+func (c *claim) covers(departure *CompactDeparture) bool {
+	selector, tuple := c.selector, &departure.Flow
+	if tuple.SourcePort == 0 && tuple.DestinationPort == 0 {
+		selector.SourcePort, selector.DestinationPort = 0, 0
+	}
+	return c.message.GetPeer() == departure.SenderID && c.message.GetFlow().GetNetwork() == tuple.Network && selector.Matches(tuple)
+}
+
+// buildClaim returns a claim that covers no time yet. Like a counter, it also covers the later connections of a wildcard.
+func buildClaim(departure *CompactDeparture) claim {
+	tuple, _ := BuildCounter(departure.Origin, departure.Flow)
+	selector := tuple.Selector()
+	if prefixFlow, _ := BuildPrefixCounter(departure.Origin, departure.Flow); prefixFlow != nil {
+		// The message was made from a selector.
+		selector, _ = flow.SelectorFromProto(prefixFlow.GetFlow())
+	}
+	message := &pb.Claim{
+		Peer: departure.SenderID, Flow: &pb.NetworkFlow{Network: tuple.Network, Flow: selector.Proto()},
+		HopIndex: departure.HopIndex + 1, PacketId: departure.PacketID, Since: fact.DistantFuture,
+	}
+	hash := fnv.New64a()
+	hash.Write([]byte(departure.SenderID + " " + selector.String()))
+	message.ClaimId = hash.Sum64() + uint64(tuple.Network)
+	return claim{message, selector}
+}
+
+func (c *claimState) isConfirmed(message *pb.Claim) bool {
+	status := c.statuses[message.GetClaimId()]
+	return status != nil && status.GetSince() <= message.GetSince()
+}
+
+// ListOpenClaims returns the claims that e has not confirmed. e may be nil.
+func (e *Epoch) ListOpenClaims() (messages []*pb.Claim) {
+	if e == nil {
+		return nil
+	}
+	for _, requested := range e.claims.requested {
+		if !e.claims.isConfirmed(requested.message) {
+			messages = append(messages, requested.message)
+		}
+	}
+	return messages
+}
+
+// GetClaimRevision returns a number that rises with each new or changed claim at e. e may be nil.
+func (e *Epoch) GetClaimRevision() int {
+	if e == nil {
+		return 0
+	}
+	return e.claims.revision
+}
+
+// HasStaleWatermark reports whether a claim has replayed records since the watermark that has passed. e may be nil.
+func (e *Epoch) HasStaleWatermark() bool {
+	return e.Watermark() != nil && e.Watermark().GetRecordCount() < e.claims.recordCount
+}
+
+// FindEarliestTime returns a lower bound on the collector's clock at hopTime, and whether the clock of e is known.
+func (e *Epoch) FindEarliestTime(hopTime int64) (collectorTime int64, isKnown bool) {
+	return e.clock.Earliest(hopTime), e.clock.IsKnown()
+}
+
+// withholdUnclaimed returns those of vanished that their receivers would have logged, and gives the others the reason as
+// their pb.MarkCheck. It claims their flows wherever they may have arrived.
+func (s *summarizer) withholdUnclaimed(vanished []passage) []passage {
+	if s.log.join.leaves == nil {
+		return vanished
+	}
+	unjoinedKeys := s.log.listUnjoinedArrivals()
+	return slices.DeleteFunc(vanished, func(mark passage) bool {
+		departure, isCompact := s.describeCompactLeave(mark)
+		if !isCompact {
+			return false
+		}
+		receiver := s.findHop(s.log.events[mark.from.eventIndex].GetPeer())
+		if s.isMissedAt(receiver, mark) {
+			for other := range s.listOtherReceivers(departure.SenderID, receiver) {
+				s.checkClaim(other, &departure)
+			}
+		}
+		check := s.checkClaim(receiver, &departure)
+		if check == pb.MarkCheck_marks_unchecked && unjoinedKeys[s.log.makeLinkKey(departure.SenderID, mark.from.flowIndex, mark.from.fingerprint)] {
+			check = s.explainUnjoinedArrival()
+		}
+		mark.from.setMarkCheck(check)
+		return check != pb.MarkCheck_marks_unchecked
+	})
+}
+
+// explainUnjoinedArrival returns the pb.MarkCheck of a mark that may be an arrival which has not joined it.
+func (s *summarizer) explainUnjoinedArrival() pb.MarkCheck {
+	for _, epoch := range s.log.epochs {
+		if epoch.HasStaleWatermark() && s.findHop(epoch.facts.GetSwitchId()).GetCurrentEpoch() == epoch.ID() {
+			return pb.MarkCheck_claim_awaited
+		}
+	}
+	return pb.MarkCheck_claim_incomplete
+}
+
+// isMissedAt reports whether receiver, which may be nil, cannot report on mark or has reported on a later time. Until then
+// the record of mark may just be under way.
+func (s *summarizer) isMissedAt(receiver *pb.HopEvidence, mark passage) bool {
+	epoch := s.log.FindEpoch(receiver.GetSwitchId(), receiver.GetCurrentEpoch())
+	return receiver.GetState() != pb.ArmState_armed || epoch == nil || (epoch.hasWatermarkBounds && epoch.watermarkBounds.start >= s.getLeaveTime(mark.from))
+}
+
+func (s *summarizer) describeCompactLeave(mark passage) (departure CompactDeparture, isCompact bool) {
+	event := s.log.events[mark.from.eventIndex]
+	// Without a clock, no claim has a time and no link is named.
+	if !event.GetHasCompactMark() || !s.getClock(mark.from).IsKnown() {
+		return departure, false
+	}
+	return CompactDeparture{
+		Origin: s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), SenderID: s.getLoggingSwitchID(mark.from),
+		Flow: s.log.tuples[mark.from.flowIndex], PacketID: uint32(mark.packetID), HopIndex: event.GetHopIndex(), StartTime: s.findVisitStart(mark),
+	}, true
+}
+
+// listOtherReceivers yields the switches that may have taken over the address of receiver: its standbys and the hints.
+func (s *summarizer) listOtherReceivers(senderID string, receiver *pb.HopEvidence) func(yield func(*pb.HopEvidence) bool) {
+	return func(yield func(*pb.HopEvidence) bool) {
+		for _, hop := range s.evidence.GetHops() {
+			mayReceive := hop.GetIsHint() || hop.GetFailoverGroupMask()&receiver.GetFailoverGroupMask() != 0
+			if mayReceive && hop != receiver && hop.GetSwitchId() != senderID && !yield(hop) {
+				return
+			}
+		}
+	}
+}
+
+// checkClaim claims departure at hop, which may be nil. The result is marks_unchecked if each epoch of hop whose silence could
+// prove anything about departure would have logged it, and otherwise the reason.
+func (s *summarizer) checkClaim(hop *pb.HopEvidence, departure *CompactDeparture) (check pb.MarkCheck) {
+	for _, epoch := range s.log.epochs {
+		if epoch.facts.GetSwitchId() != hop.GetSwitchId() {
+			continue
+		}
+		isCurrent, c := epoch.ID() == hop.GetCurrentEpoch(), &epoch.claims
+		if !isCurrent && (!epoch.hasWatermarkBounds || epoch.watermarkBounds.end < departure.StartTime) {
+			continue
+		}
+		message := epoch.requestClaim(departure)
+		status := c.statuses[message.GetClaimId()]
+		isCovered := message != nil && status != nil && epoch.clock.Latest(status.GetCompleteSince()) <= departure.StartTime
+		switch {
+		case !epoch.facts.GetConfirmed() || epoch.clock.Latest(epoch.facts.GetArmedSince()) > departure.StartTime:
+			// The epoch was not armed for departure, which the proof checks by itself.
+		case isCovered && status.GetRecordCount() <= epoch.Watermark().GetRecordCount():
+		case !c.isSupported:
+			return pb.MarkCheck_compact_mark_unread
+		case isCurrent && (isCovered || !c.isConfirmed(message)):
+			check = pb.MarkCheck_claim_awaited
+		default:
+			return pb.MarkCheck_claim_incomplete
+		}
+	}
+	return check
+}
+
+// doubtUnclaimedStandbys withdraws the loss of each mark of link that another switch may have got without logging it. One that
+// does not read the compact mark counts the packet as unmarked, which doubtMarksBeforeStandbyCounters covers.
+func (s *summarizer) doubtUnclaimedStandbys(link *suspectLink) {
+	receiver := s.findHop(link.receiverID)
+	for _, mark := range link.vanished {
+		if !mark.from.isProvenLost() {
+			continue
+		}
+		departure, isCompact := s.describeCompactLeave(mark)
+		if !isCompact {
+			continue
+		}
+		for other := range s.listOtherReceivers(link.senderID, receiver) {
+			check := s.checkClaim(other, &departure)
+			isStandby := other.GetFailoverGroupMask()&receiver.GetFailoverGroupMask() != 0
+			if check == pb.MarkCheck_claim_awaited && other.GetState() == pb.ArmState_armed {
+				mark.from.setMarkCheck(pb.MarkCheck_fingerprint_awaited)
+			} else if isStandby && (check == pb.MarkCheck_claim_awaited || check == pb.MarkCheck_claim_incomplete) {
+				mark.from.setMarkCheck(pb.MarkCheck_marks_unchecked)
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,208 @@
+package evidence
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A hop logs a packet that arrived with the compact mark under a visit number. This file joins such a visit to the leave with
+// the same fingerprint, which gives it the packet ID and the hop index. Its own leaves then join the visits of the next hop.
+// A visit that joins no leave is of another trace, or has a false mark, and never becomes part of the evidence.
+
+// No other packet with the key of a leave is marked within mark.CompactKeyLifetime of it. So an arrival with that key is of the
+// leave if it is at most maxJoinLead earlier and maxJoinLag later, unless a link has delayed an equal packet by maxJoinLead.
+const (
+	maxJoinLead = int64(mark.CompactKeyLifetime / 2)
+	maxJoinLag  = int64(mark.CompactKeyLifetime - 5*time.Second)
+)
+
+// linkKey identifies a packet with the compact mark on the links from one switch.
+type linkKey struct {
+	senderID            string
+	source, destination netip.Addr
+	network             uint32
+	fingerprint         uint32
+}
+
+// compactLeave is a record of a leave with the compact mark.
+type compactLeave struct {
+	epoch    *Epoch
+	time     int64
+	packetID mark.PacketID
+	hopIndex uint32
+}
+
+// visitRecord is a record with a visit number.
+type visitRecord struct {
+	storedRecord
+	sequence uint32
+	// event replaces eventIndex, because the log's events are evidence.
+	event *pb.Event
+}
+
+// joinedVisit is what the arrive of a visit has given it.
+type joinedVisit struct {
+	packetID mark.PacketID
+	hopIndex uint32
+	// The sequence number and the time of the arrive.
+	sequence uint32
+	time     int64
+}
+
+// epochVisits is the visits of one epoch.
+type epochVisits struct {
+	// unjoined is ordered by sequence number.
+	unjoined []visitRecord
+	joined   map[mark.PacketID]joinedVisit
+}
+
+// joinState is the part of a Log for the compact mark.
+type joinState struct {
+	leaves        map[linkKey][]compactLeave
+	unjoinedCount int
+	// revision rises whenever a status changes what a summary finds.
+	revision int
+}
+
+// GetCompactRevision returns a number that rises whenever a status confirms a claim or lets visits be joined.
+func (l *Log) GetCompactRevision() int { return l.join.revision }
+
+func (l *Log) makeLinkKey(senderID string, flowIndex uint16, fingerprint uint32) linkKey {
+	tuple := &l.tuples[flowIndex]
+	return linkKey{senderID, tuple.Source, tuple.Destination, tuple.Network, fingerprint}
+}
+
+// addCompactLeave notes leave, a record of epoch, for the visits of later hops.
+func (l *Log) addCompactLeave(epoch *Epoch, leave *storedRecord) {
+	hopIndex := l.traits[leave.eventIndex].getHopIndex()
+	if leave.fingerprint == 0 || hopIndex == mark.MaxHopIndex {
+		return
+	}
+	if l.join.leaves == nil {
+		l.join.leaves = map[linkKey][]compactLeave{}
+	}
+	key := l.makeLinkKey(epoch.facts.GetSwitchId(), leave.flowIndex, leave.fingerprint)
+	l.join.leaves[key] = append(l.join.leaves[key], compactLeave{epoch, leave.time, leave.packetID, hopIndex})
+}
+
+// addVisitRecord adds a record that epoch has not accounted for.
+func (l *Log) addVisitRecord(epoch *Epoch, added visitRecord) {
+	index, _ := epoch.visits.search(added.sequence)
+	epoch.visits.unjoined = slices.Insert(epoch.visits.unjoined, index, added)
+	epoch.accounted = epoch.accounted.add(span{added.sequence, added.sequence + 1})
+	l.join.unjoinedCount++
+}
+
+// search returns the index in unjoined that the record with sequence has or would have, and whether it is there.
+func (v *epochVisits) search(sequence uint32) (int, bool) {
+	return slices.BinarySearchFunc(v.unjoined, sequence, func(held visitRecord, target uint32) int { return cmp.Compare(held.sequence, target) })
+}
+
+// joinVisits adds the records of each visit whose leave is known, and reports whether there were any.
+func (l *Log) joinVisits() (hasJoined bool) {
+	for previousCount := 0; l.join.unjoinedCount > 0 && l.join.unjoinedCount != previousCount; {
+		previousCount = l.join.unjoinedCount
+		for _, epoch := range l.epochs {
+			l.joinEpochVisits(epoch)
+		}
+		hasJoined = hasJoined || l.join.unjoinedCount < previousCount
+	}
+	return hasJoined
+}
+
+func (l *Log) joinEpochVisits(epoch *Epoch) {
+	v := &epoch.visits
+	remaining, run := v.unjoined[:0], recordRun{epochIndex: epoch.index}
+	for index, held := range v.unjoined {
+		visit, isJoined := v.joined[held.packetID]
+		if !isJoined && held.event.GetKind() == pb.EventKind_arrive {
+			visit, isJoined = l.joinArrive(epoch, &held)
+		}
+		if !isJoined || len(l.events)+2 > maxTableSize {
+			remaining = append(remaining, held)
+			continue
+		}
+		if run.records == nil {
+			run.firstSequence, run.records = held.sequence, make([]storedRecord, 0, len(v.unjoined)-index)
+		} else if held.sequence != run.firstSequence+uint32(len(run.records)) {
+			l.addRun(epoch, run)
+			run.firstSequence, run.records = held.sequence, run.records[len(run.records):]
+		}
+		if held.event.GetHopIndex() != visit.hopIndex {
+			held.event = proto.CloneOf(held.event)
+			held.event.HopIndex = visit.hopIndex
+		}
+		held.packetID, held.eventIndex = visit.packetID, l.internEvent(held.event)
+		run.records = append(run.records, held.storedRecord)
+	}
+	if run.records != nil {
+		l.addRun(epoch, run)
+	}
+	l.join.unjoinedCount -= len(v.unjoined) - len(remaining)
+	v.unjoined = remaining
+	if len(remaining) == 0 {
+		v.unjoined = nil
+	}
+}
+
+// joinArrive joins the visit of arrive if exactly one packet can have been its leave.
+func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord) (visit joinedVisit, isJoined bool) {
+	visit = joinedVisit{sequence: arrive.sequence, time: arrive.time}
+	if !epoch.clock.IsKnown() || visit.contradicts(epoch.Watermark()) {
+		return visit, false
+	}
+	earliest, latest := epoch.clock.Earliest(arrive.time)-computeMaxReceiveDelay(arrive.event), epoch.clock.Latest(arrive.time)
+	for _, leave := range l.join.leaves[l.makeLinkKey(arrive.event.GetPeer(), arrive.flowIndex, arrive.fingerprint)] {
+		clock := leave.epoch.clock
+		isInWindow := clock.IsKnown() && earliest >= clock.Latest(leave.time)-maxJoinLead && latest <= clock.Earliest(leave.time)+maxJoinLag
+		if !isInWindow {
+			continue
+		}
+		if isJoined && (visit.packetID != leave.packetID || visit.hopIndex != leave.hopIndex+1) {
+			return visit, false
+		}
+		visit.packetID, visit.hopIndex, isJoined = leave.packetID, leave.hopIndex+1, true
+	}
+	if isJoined {
+		if epoch.visits.joined == nil {
+			epoch.visits.joined = map[mark.PacketID]joinedVisit{}
+		}
+		epoch.visits.joined[arrive.packetID] = visit
+	}
+	return visit, isJoined
+}
+
+// contradicts reports whether watermark covers the time of v and not its records, because a claim has replayed them since.
+// Together they would prove that the packet never left the hop, so whichever of the two comes second has to wait.
+func (v joinedVisit) contradicts(watermark *pb.Watermark) bool {
+	return watermark != nil && v.time <= watermark.GetTime() && v.sequence >= watermark.GetRecordCount()
+}
+
+func (v *epochVisits) contradicts(watermark *pb.Watermark) bool {
+	for _, visit := range v.joined {
+		if visit.contradicts(watermark) {
+			return true
+		}
+	}
+	return false
+}
+
+// listUnjoinedArrivals returns the keys of the visits that have joined no leave.
+func (l *Log) listUnjoinedArrivals() map[linkKey]bool {
+	keys := map[linkKey]bool{}
+	for _, epoch := range l.epochs {
+		for index := range epoch.visits.unjoined {
+			if held := &epoch.visits.unjoined[index]; held.event.GetKind() == pb.EventKind_arrive {
+				keys[l.makeLinkKey(held.event.GetPeer(), held.flowIndex, held.fingerprint)] = true
+			}
+		}
+	}
+	return keys
+}
