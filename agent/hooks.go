@@ -172,7 +172,9 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 	if t == nil && a.standingRule.state == ruleLive {
 		t = a.createTrace(parsed.Tag, a.config.Retention)
 	}
-	if t == nil || !t.isArmed() || a.closed {
+	// A deferred hook may report a packet that preceded the rule, and whose discard the datapath therefore missed.
+	precedesRule := t != nil && packet.Time != 0 && packet.Time < t.logRule.liveSince
+	if t == nil || !t.isArmed() || precedesRule || a.closed {
 		return newVisit(nil, parsed)
 	}
 	visit := newVisit(t, parsed)

@@ -85,7 +85,7 @@ func (b *Builder) Build() ledger.Ledger {
 	built := ledger.Ledger{Hops: slices.Clone(b.hops), Flows: slices.Clone(b.flows)}
 	for index, hop := range built.Hops {
 		if deferred := b.deferredHops[hop]; deferred != nil {
-			built.Hops[index] = deferred.joinRecords(hop)
+			built.Hops[index] = deferred.joinRecords(hop, b.switches[hop.SwitchID].StandingRules)
 		}
 	}
 	for _, state := range b.switchOrder {

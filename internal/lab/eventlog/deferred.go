@@ -59,14 +59,15 @@ func (b *Builder) addCompactRecords(hop *ledger.Hop, batch *pb.RecordBatch) {
 
 // joinRecords returns a copy of hop in which each deferred event with a record has its epoch, each record of a compact
 // visit its packet, and each epoch its RecordTimes.
-func (d *deferredHop) joinRecords(hop *ledger.Hop) *ledger.Hop {
+func (d *deferredHop) joinRecords(hop *ledger.Hop, standingRules []ledger.Rule) *ledger.Hop {
 	joined := *hop
 	joined.Details, joined.Events, joined.Epochs = nil, nil, nil
+	logRules := slices.Concat(standingRules, slices.DeleteFunc(slices.Clone(hop.Rules), func(rule ledger.Rule) bool { return !rule.IsLogRule }))
 	eventEpochs := make([]uint64, len(hop.Events))
 	for _, epoch := range hop.Epochs {
 		copied := *epoch
 		copied.Records = d.identifyRecords(epoch)
-		copied.RecordTimes = matchEvents(hop, &copied, eventEpochs)
+		copied.RecordTimes = matchEvents(hop, logRules, &copied, eventEpochs)
 		joined.Epochs = append(joined.Epochs, &copied)
 	}
 	for index, event := range hop.Events {
@@ -104,13 +105,19 @@ func (d *deferredHop) identifyRecords(epoch *ledger.Epoch) ledger.Records {
 }
 
 // matchEvents returns the time of each record of epoch. It sets the element of eventEpochs for each event that has one.
-func matchEvents(hop *ledger.Hop, epoch *ledger.Epoch, eventEpochs []uint64) []ledger.Time {
+func matchEvents(hop *ledger.Hop, logRules []ledger.Rule, epoch *ledger.Epoch, eventEpochs []uint64) []ledger.Time {
 	unmatched := map[recordKey][]int{}
 	for index, event := range hop.Events {
 		if detail := &hop.Details[event.DetailIndex]; detail.IsDeferred || detail.Epoch == epoch.Epoch {
 			key := recordKey{packetVisit{event.PacketID, detail.HopIndex}, detail.Action.GetRecordKind()}
 			unmatched[key] = append(unmatched[key], index)
 		}
+	}
+	// Of the copies and fragments of a packet, those that met a log rule take the records first.
+	for _, indexes := range unmatched {
+		slices.SortStableFunc(indexes, func(left, right int) int {
+			return countLiveRules(logRules, hop.Events[right].Time) - countLiveRules(logRules, hop.Events[left].Time)
+		})
 	}
 	recordTimes, inventedCount := listLatestRecordTimes(epoch), 0
 	for sequence, record := range epoch.Records {
@@ -127,6 +134,15 @@ func matchEvents(hop *ledger.Hop, epoch *ledger.Epoch, eventEpochs []uint64) []l
 	}
 	// The checker takes a stored record beyond the epoch's count for one that was never generated.
 	return recordTimes[:len(recordTimes)-inventedCount]
+}
+
+func countLiveRules(rules []ledger.Rule, instant ledger.Time) (count int) {
+	for _, rule := range rules {
+		if rule.LiveTime != 0 && rule.LiveTime <= instant && (rule.EndTime == 0 || instant <= rule.EndTime) {
+			count++
+		}
+	}
+	return count
 }
 
 // listLatestRecordTimes returns, for each sequence number, the first handover which shows that it had been assigned.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
+	"github.com/curiocloud/hoptrace/mark"
 )
 
 // lifetime is one agent from its start to its stop. It is that agent's datapath, and delays or refuses its rules.
@@ -29,15 +30,14 @@ func (probeRefuser) RefusesProbes() {}
 
 // InstallRule passes rule to the datapath after the arming delay of its tag.
 func (l *lifetime) InstallRule(rule agent.Rule, done func(error)) {
-	event := describeRule(eventlog.RuleRequested, rule)
-	l.injector.record(event)
-	delay, refusal := l.injector.plan.Load().DrawInstallation(rule.Kind, event.Tag, l.injector.config.Clock.Now())
+	l.recordRule(eventlog.RuleRequested, rule)
+	delay, refusal := l.injector.plan.Load().DrawInstallation(rule.Kind, getRuleTag(rule), l.injector.config.Clock.Now())
 	finish := func(err error) {
-		event := describeRule(eventlog.RuleLive, rule)
+		kind := eventlog.RuleLive
 		if err != nil {
-			event.Kind = eventlog.RuleRefused
+			kind = eventlog.RuleRefused
 		}
-		l.injector.record(event)
+		l.recordRule(kind, rule)
 		done(err)
 	}
 	l.injector.agentClock.AfterFunc(delay, func() {
@@ -55,7 +55,7 @@ func (l *lifetime) InstallRule(rule agent.Rule, done func(error)) {
 func (l *lifetime) RemoveRule(rule agent.Rule) {
 	l.Datapath.RemoveRule(rule)
 	if !l.isStopped.Load() {
-		l.injector.record(describeRule(eventlog.RuleRemoved, rule))
+		l.recordRule(eventlog.RuleRemoved, rule)
 	}
 }
 
@@ -64,10 +64,16 @@ func (l *lifetime) SendProbe(probe agent.Probe) {
 	l.injector.datapathClock.runUnlessPaused(func() { l.Datapath.SendProbe(probe) })
 }
 
-func describeRule(kind eventlog.TracerEventKind, rule agent.Rule) eventlog.TracerEvent {
-	event := eventlog.TracerEvent{Kind: kind, Tag: rule.FirstTag, RuleID: rule.ID, RuleKind: rule.Kind}
-	if rule.IsStanding() {
-		event.Tag = StandingTag
+// recordRule omits a FingerprintRule, which has no tag and would pass for the standing log rule.
+func (l *lifetime) recordRule(kind eventlog.TracerEventKind, rule agent.Rule) {
+	if rule.Kind != agent.FingerprintRule {
+		l.injector.record(eventlog.TracerEvent{Kind: kind, Tag: getRuleTag(rule), RuleID: rule.ID, RuleKind: rule.Kind})
 	}
-	return event
+}
+
+func getRuleTag(rule agent.Rule) mark.Tag {
+	if rule.IsStanding() {
+		return StandingTag
+	}
+	return rule.FirstTag
 }

@@ -138,7 +138,8 @@ func formatEvent(event *vswitch.Event) string {
 	appendIf(event.FragmentOffset != 0 || event.FragmentLength != 0, fmt.Sprintf("%d+%d", event.FragmentOffset, event.FragmentLength))
 	appendIf(event.Mark != vswitch.MarkIntact, "mark="+string(event.Mark))
 	appendIf(event.Kind == vswitch.EventSent && event.LinkMark != event.Mark, "link="+string(event.LinkMark))
-	appendIf(!event.Logged, "unlogged")
+	appendIf(event.IsDeferred, "deferred")
+	appendIf(!event.Logged && !event.IsDeferred, "unlogged")
 	return strings.Join(words, " ")
 }
 

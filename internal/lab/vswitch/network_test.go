@@ -43,6 +43,8 @@ type network struct {
 	switches map[string]*vswitch.Switch
 	agents   map[string]*testAgent
 	sequence uint64
+	// hasCompactMarks applies to the agents that start afterwards.
+	hasCompactMarks bool
 
 	mutex      sync.Mutex // Guards the fields below.
 	events     []vswitch.Event
@@ -172,7 +174,7 @@ func (n *network) startAgent(id string) {
 	}
 	next.session = n.switches[id].StartAgent(func(datapath agent.Datapath) *agent.Agent {
 		next.datapath = datapath
-		return agent.New(agent.Config{Datapath: datapath, ArmPerTrace: true, HooksAllPackets: true})
+		return agent.New(agent.Config{Datapath: datapath, ArmPerTrace: true, HooksAllPackets: true, HasFingerprints: n.hasCompactMarks, HasCompactMarks: n.hasCompactMarks})
 	}).OpenSession(func() {})
 	n.agents[id] = next
 }
