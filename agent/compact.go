@@ -88,15 +88,16 @@ func (a *Agent) rotateSentKeys() {
 // arriveCompact holds the arrival of a packet with the compact mark. The result is unmarked if the agent cannot hold it.
 func (a *Agent) arriveCompact(arrival event, packet *Packet) Visit {
 	a.lockForHook()
+	defer a.unlock()
 	held := a.addHeldVisit(arrival.peer, packet)
 	if held == nil {
-		a.unlock()
 		return Visit{}
 	}
 	visit := Visit{tag: mark.Tag(held.id), fields: compactField}
+	if len(held.claimants) == 0 {
+		visit.fields |= unclaimedField
+	}
 	a.holdRecord(held, arrival, a.countVisit(visit, countingPoint{kind: pb.EventKind_arrive, peer: arrival.peer}, packet), packet)
-	a.unlock()
-	a.keepFingerprints(tunnelEnd{peer: arrival.peer}, packet, true)
 	return visit
 }
 

@@ -140,9 +140,13 @@ func (a *Agent) readCounters(t *trace, watermark *pb.Watermark) {
 			CounterId: c.id, Peer: c.peer, Sent: c.sent, ArmedSince: int64(c.liveSince), IsFiltered: c.filter != flow.Filter{},
 			PacketCount: packetCount - c.initialCount, ReadTime: watermark.GetTime(),
 		}
-		if a.config.Offload != nil {
+		switch {
+		case a.config.Offload != nil && c.sent:
 			reading.PacketCount = a.config.Offload.CountMatches(c.installation.rule.ID)
-		} else if c.sent {
+		case a.config.Offload != nil:
+			// The datapath leaves out every packet with the compact mark, and the hooks have counted the unclaimed ones.
+			reading.PacketCount += a.config.Offload.CountMatches(c.installation.rule.ID)
+		case c.sent:
 			reading.MarkedCount = new(markedCount - c.initialMarkedCount)
 		}
 		if c.sent {

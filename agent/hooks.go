@@ -134,20 +134,23 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 	if encodedMark != nil {
 		return a.logTunnelArrival(peer, link, encodedMark, packet)
 	}
+	var visit Visit
 	if packet.HasCompactMark && a.config.HasCompactMarks {
-		if visit := a.arriveCompact(makeArrival(peer, link, packet), packet); visit.IsMarked() {
-			return visit
-		}
+		visit = a.arriveCompact(makeArrival(peer, link, packet), packet)
+	}
+	if visit.isCountedAsMarked() {
+		a.keepFingerprints(tunnelEnd{peer: peer}, packet, true)
+		return visit
 	}
 	a.countRequested(tunnelEnd{peer: peer}, packet, false)
 	a.keepFingerprints(tunnelEnd{peer: peer}, packet, false)
-	if !a.flowCounters.isEmpty() {
+	if !visit.IsMarked() && !a.flowCounters.isEmpty() {
 		a.countUnmarked(pb.EventKind_arrive, peer, packet)
 	}
-	if a.tunnelHopCounters.isEmpty() {
-		return Visit{}
+	if !a.tunnelHopCounters.isEmpty() {
+		visit.counts = countEntry(&a.tunnelHopCounters, packet.Flow.Network, peer, packet).counts
 	}
-	return countEntry(&a.tunnelHopCounters, packet.Flow.Network, peer, packet)
+	return visit
 }
 
 func makeArrival(peer string, link pb.Link, packet *Packet) event {
@@ -192,7 +195,7 @@ func (a *Agent) LeaveToTunnel(visit Visit, peer string, link pb.Link, sentMark [
 		visit.counts.toTunnel.Add(packet.getSegmentCount())
 	}
 	if !packet.IsCountedAsUnmarked {
-		a.countRequested(tunnelEnd{peer: peer, sent: true}, packet, sentMark != nil || a.isSentCompact(visit, packet))
+		a.countRequested(tunnelEnd{peer: peer, sent: true}, packet, sentMark != nil || (visit.isCountedAsMarked() && a.isSentCompact(visit, packet)))
 	}
 	if !a.rings.isEmpty() && !packet.IsCountedAsUnmarked {
 		a.keepFingerprints(tunnelEnd{peer: peer, sent: true}, packet, (sentMark != nil && isValidMark(sentMark)) || a.isSentCompact(visit, packet))

@@ -9,6 +9,8 @@ const (
 	flushField    = 1 << 25
 	// With compactField, Visit.tag is the ID of a held visit.
 	compactField = 1 << 26
+	// unclaimedField is set if no trace had claimed that visit when it began. Its mark may be false, so counters take it for unmarked.
+	unclaimedField = 1 << 27
 )
 
 // Visit is one passage of a packet through the switch. The datapath keeps it with the packet, and with each copy or
@@ -40,7 +42,9 @@ func (v Visit) IsMarked() bool { return v.tag != 0 }
 // IsCompact reports whether the packet arrived with the compact mark. It can leave with no other.
 func (v Visit) IsCompact() bool { return v.fields&compactField != 0 }
 
-// IsCounted reports whether the packet is unmarked, and a hop counter expects its Visit at a Leave hook.
+func (v Visit) isCountedAsMarked() bool { return v.IsMarked() && v.fields&unclaimedField == 0 }
+
+// IsCounted reports whether a hop counter has taken the packet for unmarked, and expects its Visit at a Leave hook.
 func (v Visit) IsCounted() bool { return v.counts != nil }
 
 // Mark returns the packet's mark, with the hop index of this switch. That of a compact mark is zero.

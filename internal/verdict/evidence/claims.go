@@ -160,8 +160,10 @@ func (s *summarizer) withholdUnclaimed(vanished []passage) []passage {
 	unjoinedKeys := s.log.listUnjoinedArrivals()
 	return slices.DeleteFunc(vanished, func(mark passage) bool {
 		departure, isCompact := s.describeCompactLeave(mark)
+		hasUnjoinedEqual := unjoinedKeys[s.log.makeLinkKey(s.getLoggingSwitchID(mark.from), mark.from.flowIndex, mark.from.fingerprint)]
 		if !isCompact {
-			return false
+			// The packet may have lost its 16-byte mark and got a false one.
+			return hasUnjoinedEqual
 		}
 		receiver := s.findHop(s.log.events[mark.from.eventIndex].GetPeer())
 		if s.isMissedAt(receiver, mark) {
@@ -170,7 +172,7 @@ func (s *summarizer) withholdUnclaimed(vanished []passage) []passage {
 			}
 		}
 		check := s.checkClaim(receiver, &departure)
-		if check == pb.MarkCheck_marks_unchecked && unjoinedKeys[s.log.makeLinkKey(departure.SenderID, mark.from.flowIndex, mark.from.fingerprint)] {
+		if check == pb.MarkCheck_marks_unchecked && hasUnjoinedEqual {
 			check = s.explainUnjoinedArrival()
 		}
 		mark.from.setMarkCheck(check)

@@ -206,3 +206,12 @@ func (l *Log) listUnjoinedArrivals() map[linkKey]bool {
 	}
 	return keys
 }
+
+func (v *epochVisits) countUnjoinedArrivals(senderID string) (count int64) {
+	for index := range v.unjoined {
+		if event := v.unjoined[index].event; event.GetKind() == pb.EventKind_arrive && event.GetPeer() == senderID {
+			count++
+		}
+	}
+	return count
+}

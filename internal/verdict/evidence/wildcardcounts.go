@@ -162,11 +162,13 @@ func (s *summarizer) compareLinkCounters(link countedSection) {
 		return
 	}
 	balance := s.openBalance(link.anchor, pb.CountScope_link_scope)
-	if lostCount < fact.MinCountedLoss || missingCount < fact.MinCountedLoss || s.hasStandby(receiverID) {
+	// A packet with a false compact mark is unmarked for the sender, and marked for a receiver that claims it.
+	falseMarkBound := receiver.visits.countUnjoinedArrivals(senderID)
+	if min(lostCount, missingCount)-falseMarkBound < fact.MinCountedLoss || s.hasStandby(receiverID) {
 		balance.UnaccountedCount, balance.IsPartial = max(balance.GetUnaccountedCount(), uint64(max(lostCount, missingCount))), true
 		return
 	}
-	raiseBalance(balance, enteredCount, lostCount)
+	raiseBalance(balance, enteredCount, lostCount-falseMarkBound)
 }
 
 // measureDistance returns the longest time that can lie between the two readings.
