@@ -93,7 +93,7 @@ func (e *event) encode() *pb.Event {
 			Reason: e.drop.Reason, Queue: e.drop.Queue, Mtu: e.drop.MTU,
 			RuleId: sanitizeText(e.drop.RuleID), RuleGroup: sanitizeText(e.drop.RuleGroup), RuleText: sanitizeText(e.drop.RuleText),
 			IsRuleUnknown: e.drop.IsRuleUnknown, IsDefaultDeny: e.drop.IsDefaultDeny,
-			RuleName: sanitizeText(e.drop.RuleName), AllowGroups: sanitizeText(e.drop.AllowGroups),
+			RuleName: sanitizeText(e.drop.RuleName), AllowGroups: sanitizeText(e.drop.AllowGroups), Detail: sanitizeText(e.drop.Detail),
 		}
 	}
 	return message

@@ -68,6 +68,7 @@ type Drop struct {
 	IsRuleUnknown               bool
 	RuleName, AllowGroups       string
 	IsDefaultDeny               bool
+	Detail                      string
 }
 
 // ArriveFromPort is called for each packet from a VM or from outside the cloud, before any ACL. It may mark the packet.

@@ -123,7 +123,7 @@ func decodeEvent(message *pb.Event) event {
 		drop: Drop{
 			Reason: drop.GetReason(), Queue: drop.GetQueue(), MTU: drop.GetMtu(), IsRuleUnknown: drop.GetIsRuleUnknown(),
 			RuleID: drop.GetRuleId(), RuleGroup: drop.GetRuleGroup(), RuleText: drop.GetRuleText(),
-			RuleName: drop.GetRuleName(), IsDefaultDeny: drop.GetIsDefaultDeny(), AllowGroups: drop.GetAllowGroups(),
+			RuleName: drop.GetRuleName(), IsDefaultDeny: drop.GetIsDefaultDeny(), AllowGroups: drop.GetAllowGroups(), Detail: drop.GetDetail(),
 		},
 	}
 }

@@ -77,8 +77,20 @@ func (f *Filter) Redact(ctx context.Context, trace *pb.Trace, progress *pb.Progr
 	if trace.GetIsRedacted() || r.isNearEndLost || r.isSenderLost || !r.ownsRecords() || r.isIdleWithUnknownPeer() {
 		trace.Evidence, trace.LateRecords, trace.IsRedacted = nil, nil, true
 		trace.Wording, trace.Summary, trace.NextStep = nil, "", ""
+		removeDropDetails(directions)
 	}
 	return r.err
+}
+
+// removeDropDetails is for a redacted trace: a detail such as the rate of a shaper may be that of another tenant's port.
+func removeDropDetails(directions []*pb.DirectionResult) {
+	for _, result := range directions {
+		for _, site := range result.GetLossSites() {
+			if site.GetDrop() != nil {
+				site.Drop.Detail = ""
+			}
+		}
+	}
 }
 
 func (r *redactor) locateEnds(directions []*pb.DirectionResult) {

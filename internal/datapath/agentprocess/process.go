@@ -46,8 +46,9 @@ type Process struct {
 	// Registry takes the metrics of the datapath.
 	Registry *prometheus.Registry
 
-	options *Options
-	server  *agenttls.Server
+	options    *Options
+	server     *agenttls.Server
+	listenPort uint16
 	// recordMemory passes the records from one agent to the next.
 	recordMemory agent.RecordMemory
 	// serving is the agent that collectors can reach, or nil.
@@ -88,12 +89,16 @@ func (o *Options) Run(command *cobra.Command, serve func(ctx context.Context, pr
 // GetSwitchID returns the value of --switch-id.
 func (p *Process) GetSwitchID() string { return p.options.switchID }
 
+// GetListenPort returns the port on which collectors connect. It is valid in the runDatapath of Serve.
+func (p *Process) GetListenPort() uint16 { return p.listenPort }
+
 // Serve starts an agent with config, and serves it to collectors until ctx ends or runDatapath fails.
 func (p *Process) Serve(ctx context.Context, config agent.Config, runDatapath func(ctx context.Context, tracer *agent.Agent) error) error {
 	listener, err := p.server.Listen(p.options.listenAddress)
 	if err != nil {
 		return err
 	}
+	p.listenPort = listener.Addr().(*net.TCPAddr).AddrPort().Port()
 	config.RecordMemory, config.ArmPerTrace, config.Signer = p.recordMemory, !p.options.armAhead, p.server
 	tracer := agent.New(config)
 	defer tracer.Close()

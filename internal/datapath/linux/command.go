@@ -63,7 +63,7 @@ func NewCommand() *cobra.Command {
 	flags.StringVar(&c.ovnHost.RunDirectory, "run-directory", "/var/run/openvswitch", "directory with the sockets of Open vSwitch")
 	flags.StringVar(&c.northboundAddresses, "ovn-northbound", os.Getenv("OVN_NB_DB"), "`addresses` of the northbound database, from which a denial gets its ACL's ID; $OVN_NB_DB is the default")
 	c.ovnHost.Southbound.AddTLSFlags(flags)
-	flags.BoolVar(&c.usesNFTables, "nftables", false, "name the nftables rule of a denial; this adds two tables named hoptrace")
+	flags.BoolVar(&c.usesNFTables, "nftables", true, "name the nftables rule of a denial, if the host has nft; this adds two tables named hoptrace")
 	flags.Uint32Var(&c.socketMarkMask, "skb-mark-mask", 0xFFFF0000, "consecutive bits of skb->mark that nothing else on the host uses")
 	flags.Lookup("skb-mark-mask").DefValue = fmt.Sprintf("%#x", c.socketMarkMask)
 	flags.StringSliceVar(&c.markSafeInterfaces, "mark-safe-interface", nil, "interfaces whose eBPF programs read no bit of --skb-mark-mask")

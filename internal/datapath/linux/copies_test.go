@@ -51,12 +51,14 @@ func TestDropIsUnprovenIfACopyLeftByAnUnlistedInterface(t *testing.T) {
 	requireRecords(t, f.observeFrames(t, 1, conformance.Denied.BuildFrame(0)), "gap")
 }
 
-// A bridge with a capture gives the host's stack such a copy of each frame that it forwards.
+// A bridge with a capture gives the host's stack such a copy of each frame that it forwards. So does a promiscuous interface
+// whose frames a program forwards.
 func TestFrameForAnotherEthernetAddressIsNoProvenDrop(t *testing.T) {
 	t.Parallel()
 	f, frame := startFixture(t), conformance.ToPort.BuildFrame(0)
 	f.AllowLoss()
 	frame[5] = 0x77
+	requireSuccess(t, f.host.RunIP("link set geneve0 promisc on"))
 	requireRecords(t, f.observeFrames(t, 1, frame), "gap")
 }
 

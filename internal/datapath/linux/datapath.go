@@ -43,8 +43,9 @@ type datapath struct {
 	portNames     *portNameChecks
 	// usesTCIndex is the state of the hooks. mayEraseOriginal is set if a tc filter can then mirror a packet and erase its slot.
 	usesTCIndex, mayEraseOriginal atomic.Bool
-	// nftables is nil without --nftables.
-	nftables *nftrace.Monitor
+	// nftables is nil with --nftables=false, or if the host lacks nftables.
+	nftables    *nftrace.Monitor
+	connections connectionTable
 	// wake starts a round, and ruleChanges a refresh.
 	wake, ruleChanges chan struct{}
 	unprovenCount     prometheus.Counter
@@ -121,9 +122,10 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 	}
 	if c.usesNFTables {
 		if d.nftables, err = nftrace.Open(ctx, c.socketMarkMask); err != nil {
-			return err
+			d.logger.Warn("a drop by nftables will have no rule", "error", err)
+		} else {
+			defer func() { err = errors.Join(err, d.nftables.Close(context.WithoutCancel(ctx))) }()
 		}
-		defer func() { err = errors.Join(err, d.nftables.Close(context.WithoutCancel(ctx))) }()
 	}
 	d.checkMarkReaders(ctx)
 	defer d.detachInterfaces()
@@ -136,13 +138,13 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 	}
 	return process.Serve(ctx, agentConfig, func(ctx context.Context, tracer *agent.Agent) error {
 		d.tracer = tracer
-		return d.runDatapath(ctx)
+		return d.runDatapath(ctx, process.GetListenPort())
 	})
 }
 
 // runDatapath returns when ctx ends or a task fails. The events are read for longer than the other tasks run, so that each
 // mark that was taken gets its records.
-func (d *datapath) runDatapath(ctx context.Context) error {
+func (d *datapath) runDatapath(ctx context.Context, listenPort uint16) error {
 	eventContext, stopEvents := context.WithCancel(context.WithoutCancel(ctx))
 	readers, eventContext := errgroup.WithContext(eventContext)
 	readers.Go(func() error { return d.readEvents(eventContext) })
@@ -161,6 +163,7 @@ func (d *datapath) runDatapath(ctx context.Context) error {
 	group.Go(func() error { return d.runRefreshes(ctx) })
 	group.Go(func() error { return nftrace.WatchChanges(ctx, func() { sendSignal(d.ruleChanges) }) })
 	group.Go(func() error { return d.runExplanations(ctx) })
+	group.Go(func() error { return d.runConnectionChecks(ctx, listenPort) })
 	group.Go(func() error { return d.runPortNameChecks(ctx) })
 	group.Go(func() error { return d.paths.Run(ctx) })
 	err := group.Wait()

@@ -12,46 +12,6 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// The reasons of Open vSwitch are those of enum ovs_drop_reason, which has had these numbers since Linux 6.6.
-const (
-	unspecifiedReason  = "NOT_SPECIFIED"
-	netfilterReason    = "NETFILTER_DROP"
-	backlogReason      = "CPU_BACKLOG"
-	noTargetReason     = "NO_TX_TARGET"
-	meterReason        = "OPENVSWITCH_5"
-	lastActionReason   = "OPENVSWITCH_1"
-	explicitDropReason = "OPENVSWITCH_3"
-)
-
-// dropReasons translates the kernel's reasons. Any other, such as that of a socket or of a capture, does not prove that
-// the switch dropped the packet.
-var dropReasons = func() map[string]pb.DropReason {
-	reasons := map[string]pb.DropReason{}
-	for reason, names := range map[pb.DropReason][]string{
-		pb.DropReason_unknown: {
-			unspecifiedReason, "TC_INGRESS", "TC_EGRESS", "NOMEM", "TAP_FILTER", "TAP_TXFILTER", netfilterReason,
-			lastActionReason, "OPENVSWITCH_2", explicitDropReason, "OPENVSWITCH_4", "OPENVSWITCH_6", "OPENVSWITCH_7", "OPENVSWITCH_10",
-			"BRIDGE_INGRESS_STP_STATE", "XFRM_POLICY", "IP_LOCALNET", "IP_INVALID_DEST", "TC_COOKIE_ERROR", "TC_CHAIN_NOTFOUND", "TC_RECLASSIFY_LOOP",
-			"FQ_HORIZON_LIMIT", "RECURSION_LIMIT",
-		},
-		pb.DropReason_rate_limit:   {meterReason},
-		pb.DropReason_spoof_check:  {"IP_RPFILTER", "IP_INVALID_SOURCE", "IP_LOCAL_SOURCE", "MAC_INVALID_SOURCE"},
-		pb.DropReason_no_route:     {"IP_INNOROUTES", "IP_OUTNOROUTES", "IP_INADDRERRORS", noTargetReason},
-		pb.DropReason_no_neighbor:  {"NEIGH_CREATEFAIL", "NEIGH_FAILED", "NEIGH_QUEUEFULL", "NEIGH_DEAD"},
-		pb.DropReason_ttl_expired:  {"OPENVSWITCH_11"},
-		pb.DropReason_mtu_exceeded: {"PKT_TOO_BIG"},
-		pb.DropReason_malformed:    {"IP_CSUM", "IP_INHDR", "UDP_CSUM", "SKB_CSUM", "PKT_TOO_SMALL", "HDR_TRUNC", "IPV6_BAD_EXTHDR"},
-		pb.DropReason_tunnel_error: {"TUNNEL_TXINFO", "IP_TUNNEL_ECN", "VXLAN_INVALID_HDR", "VXLAN_VNI_NOT_FOUND"},
-		pb.DropReason_port_down:    {"DEV_READY"},
-		pb.DropReason_queue_full:   {"QDISC_DROP", "QDISC_BURST_DROP", "QDISC_OVERLIMIT", "QDISC_CONGESTED", "CAKE_FLOOD", "DUALPI2_STEP_DROP", "FQ_BAND_LIMIT", "FQ_FLOW_LIMIT", "FULL_RING", backlogReason},
-	} {
-		for _, name := range names {
-			reasons[name] = reason
-		}
-	}
-	return reasons
-}()
-
 // isEncapsulated reports whether event, a drop with another IP header than the marked packet's, can be that of its tunnel
 // packet. An ICMP error or a TCP reset in reply to the packet may have its slot too.
 func isEncapsulated(event *hooks.Event) bool {
@@ -84,11 +44,11 @@ func (d *datapath) addDrop(v *visit, event *hooks.Event, packet *agent.Packet) {
 		v.dropCount, v.drops = v.dropCount+1, []heldDrop{{Event: *event}}
 		return
 	}
-	if event.IsIgnoredFrame != 0 || (event.HasOtherHeader != 0 && !isEncapsulated(event)) {
+	name := d.hooks.GetReasonName(event.Reason)
+	if d.isDiscardedCopy(v, event, name) || (event.HasOtherHeader != 0 && !isEncapsulated(event)) {
 		return
 	}
 	// Below a stacked port, a filter follows the port's qdisc.
-	name := d.hooks.GetReasonName(event.Reason)
 	if v.dropCount++; len(v.stackedCopies) == 0 && (hooks.IsFilterReason(name) || name == meterReason) {
 		v.filteredCount++
 	}
@@ -163,7 +123,7 @@ func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
 		for index := range v.drops {
 			if drop := d.findCause(ctx, v, &v.drops[index]); drop == nil {
 				isProven = false
-			} else if drop.Reason != pb.DropReason_unknown || (!isFragment(&v.packet) && v.sentCount+len(v.drops) > 1) {
+			} else if drop.Reason != pb.DropReason_unknown || drop.Detail != "" || (!isFragment(&v.packet) && v.sentCount+len(v.drops) > 1) {
 				// Beside the record of another copy, the lack of one does not show a drop.
 				d.tracer.DiscardAtPort(v.logged, d.getPortName(v.drops[index].portIndex, v.drops[index].portName), drop, &v.drops[index].packet)
 			}
@@ -180,7 +140,7 @@ func (d *datapath) recordCopyDrops(ctx context.Context, v *visit) {
 		// Open vSwitch and drivers also free packets that they have sent.
 		held := &v.drops[index]
 		name := d.hooks.GetReasonName(held.Reason)
-		if name == lastActionReason || name == explicitDropReason || d.isOVNDrop(*held) {
+		if name == lastActionReason || name == explicitDropReason || d.isOVNDrop(*held) || isHostStackReason(name) {
 			continue
 		}
 		if drop := d.findCause(ctx, v, held); drop != nil && (name != unspecifiedReason || drop.Reason != pb.DropReason_unknown) {
@@ -196,7 +156,7 @@ func (d *datapath) findCause(ctx context.Context, v *visit, held *heldDrop) *age
 	drop, at := &agent.Drop{Reason: reason}, d.view.Load().interfaces[held.InterfaceIndex]
 	switch {
 	case held.hasMixedReasons && !d.config.usesOVN:
-		drop.Reason = pb.DropReason_unknown
+		return &agent.Drop{Reason: pb.DropReason_unknown}
 	case held.hasMixedReasons:
 		// One of the drops may only be that of a packet for ovn-controller.
 		return nil
@@ -211,6 +171,8 @@ func (d *datapath) findCause(ctx context.Context, v *visit, held *heldDrop) *age
 		drop.Reason, drop.MTU = pb.DropReason_mtu_exceeded, held.exceededMTU
 	case held.HasNoCarrier != 0 && v.queuedCount > 0:
 		drop.Reason = pb.DropReason_port_down
+	case name == unspecifiedReason && v.queuedCount == 0 && d.isBridgedToItsArrival(v, held):
+		drop.Reason, drop.Detail = pb.DropReason_forwarding_database, "the destination's entry has the port on which the frames arrived"
 	case name == unspecifiedReason && v.queuedCount == 0:
 		return inferCause(v, held)
 	case name == unspecifiedReason && held.IsInDriver == 0 && hasDelayControl(int(held.InterfaceIndex)):
@@ -222,6 +184,7 @@ func (d *datapath) findCause(ctx context.Context, v *visit, held *heldDrop) *age
 	case reason == pb.DropReason_queue_full:
 		drop.Queue = at.getQueue()
 	}
+	d.refineDrop(drop, v, held, name)
 	return drop
 }
 

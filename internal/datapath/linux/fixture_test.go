@@ -58,11 +58,10 @@ func startSwitch(t testing.TB, linkCommands ...string) (f *fixture) {
 	} {
 		requireSuccess(t, namespace.RunIP(fmt.Sprintf("rule add ipproto udp dport %d lookup %[1]d", route), fmt.Sprintf("route add 10.0.0.0/8 table %d %s", route, target)))
 	}
-	// A chain of the netdev family precedes the agent's tables, so its drops have no reason.
 	requireSuccess(t, f.host.ApplyRules(fmt.Sprintf(`add rule inet lab acl udp dport %d counter drop comment "%s"
 		add table netdev lab
 		add chain netdev lab early { type filter hook ingress device %s priority 0; }
-		add rule netdev lab early udp dport %d drop`, conformance.Denied, conformance.DenyRuleID, linuxhost.TunnelInterface, conformance.SilentDrop)))
+		add rule netdev lab early udp dport %d %s`, conformance.Denied, conformance.DenyRuleID, linuxhost.TunnelInterface, conformance.SilentDrop, linuxhost.SilentDropAction)))
 	requireSuccess(t, f.host.ApplyRules(fmt.Sprintf("add rule inet lab acl udp dport %[1]d udp dport set %[2]d\nadd rule inet lab acl udp sport %[2]d udp sport set %[1]d",
 		conformance.Translated, conformance.TranslatedPort)))
 	// No packet of a check may wait for an ARP reply, because only a few can.

@@ -93,9 +93,9 @@ func TestFateOfAMarkedPacket(t *testing.T) {
 		"a bridge port that does not forward": {[]string{
 			"ip link add br0 up type bridge", "ip link set geneve0 master br0", "ip link set geneve0 address 02:00:00:00:00:23", "ip link set br0 address 02:00:00:00:00:24",
 			"bridge link set dev geneve0 state 2",
-		}, packet.Template{Flow: toPort}, 1, ""},
-		"an xfrm policy":         {[]string{"ip xfrm policy add dst 10.0.0.0/8 dir fwd action block"}, packet.Template{Flow: toPort}, 1, ""},
-		"a loopback destination": {nil, packet.Template{Flow: loopback}, 1, ""},
+		}, packet.Template{Flow: toPort}, 1, "port_not_forwarding"},
+		"an xfrm policy":         {[]string{"ip xfrm policy add dst 10.0.0.0/8 dir fwd action block"}, packet.Template{Flow: toPort}, 1, "ipsec_policy"},
+		"a loopback destination": {nil, packet.Template{Flow: loopback}, 1, "unknown"},
 		"expired":                {nil, packet.Template{Flow: toTunnel, TTL: 1}, 1, "ttl_expired"},
 		"full uplink":            {[]string{"tc qdisc add dev eth0 root pfifo limit 0"}, packet.Template{Flow: toTunnel}, 1, "queue_full transmit"},
 		"full port":              {[]string{"tc qdisc add dev vm2 root pfifo limit 0"}, packet.Template{Flow: toPort}, 1, "queue_full vm_nic"},
@@ -118,7 +118,7 @@ func TestFateOfAMarkedPacket(t *testing.T) {
 			[]string{"nft add table netdev t; add chain netdev t c { type filter hook ingress device geneve0 priority 0; }; add rule netdev t c dup to vm3"},
 			packet.Template{Flow: toTunnel}, 1, "leave; port_down",
 		},
-		"taken by the host": {[]string{"ip address add 10.0.0.2/32 dev lo"}, packet.Template{Flow: toTunnel}, 1, "gap"},
+		"taken by the host": {[]string{"ip address add 10.0.0.2/32 dev lo"}, packet.Template{Flow: toTunnel}, 1, "taken_by_host"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -105,7 +105,7 @@ func (n *Network) injectLinuxFault(t *tenant, h *hop, fault scenario.RealFault, 
 	case scenario.ACLDeny:
 		return h.linux.ApplyRules(fmt.Sprintf(`add rule %s %s drop comment "%#x"`, linuxhost.RuleGroup, match, fault.RuleCookie))
 	case scenario.SilentDrop:
-		return h.linux.ApplyRules("add rule netdev lab silent " + match + " drop")
+		return h.linux.ApplyRules("add rule netdev lab silent " + match + " " + linuxhost.SilentDropAction)
 	}
 	formatRate := func(size int) string {
 		return fmt.Sprintf("rate %.0fbit burst %d", 8*packetsPerSecond*(1-fault.Probability)*float64(size), 2*size)

@@ -45,7 +45,7 @@ type eventKey struct {
 	isAddressed, hasCompactMark                bool
 	peer, ruleID, ruleGroup, ruleText          string
 	isDefaultDeny                              bool
-	ruleName, allowGroups                      string
+	ruleName, allowGroups, detail              string
 }
 
 // eventTraits is what the summary reads of an event for each record.
@@ -293,7 +293,7 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 		receiveDelayed: event.GetReceiveDelayed(), receiveDelayExponent: event.GetReceiveDelayExponent(),
 		reason: drop.GetReason(), queue: drop.GetQueue(), mtu: drop.GetMtu(), isRuleUnknown: drop.GetIsRuleUnknown(),
 		ruleID: drop.GetRuleId(), ruleGroup: drop.GetRuleGroup(), ruleText: drop.GetRuleText(),
-		ruleName: drop.GetRuleName(), isDefaultDeny: drop.GetIsDefaultDeny(), allowGroups: drop.GetAllowGroups(),
+		ruleName: drop.GetRuleName(), isDefaultDeny: drop.GetIsDefaultDeny(), allowGroups: drop.GetAllowGroups(), detail: drop.GetDetail(),
 	}
 	index, found := l.eventIndexes[key]
 	if !found {

@@ -25,6 +25,45 @@ var dropWording = map[pb.DropReason]struct{ meaning, nextStep string }{
 	pb.DropReason_lb_no_backend:   {"the load balancer had no backend", "Check the backends of the load balancer on %s and their health."},
 	pb.DropReason_port_down:       {"the port was down or absent", "Check the port on %s. If the VM migrated, the sender has a stale location."},
 	pb.DropReason_queue_full:      {"a queue was full", "Check the load and the queue's size on %s."},
+
+	pb.DropReason_netfilter: {
+		"netfilter, the host's firewall, dropped the packets, and no rule is known",
+		"Look for the rule or policy whose counter rises on %s: run `iptables-legacy-save -c`, `ebtables-legacy -L --Lc` and `nft list ruleset`, and check ingress chains too.",
+	},
+	pb.DropReason_connection_table_full: {
+		"the connection tracking table was full",
+		"Raise net.netfilter.nf_conntrack_max on %s, and find what fills the table with `conntrack -L`. New connections of all its tenants fail meanwhile.",
+	},
+	pb.DropReason_connection_tracking: {"connection tracking refused the packets", "Check the limits of the connection tracking zones on %s with `ovs-appctl dpctl/ct-get-limits`, and its NAT ports."},
+	pb.DropReason_bad_checksum:        {"the packets had a wrong checksum", "Check the checksum offload of the sending guest, and of each host before %s (ethtool -K NIC tx off)."},
+	pb.DropReason_bad_tunnel_checksum: {
+		"the tunnel packets had a wrong checksum",
+		"Turn checksum offload off on the tunnel interface and the NIC of the host that sends to %s (ethtool -K NIC tx off). If that does not help, the underlay damages the packets.",
+	},
+	pb.DropReason_reverse_path: {
+		"the reverse path filter refused the source address",
+		"On %s the route back to the source must use the interface on which the packets arrive. Correct that route, or set rp_filter to 2 for the interface.",
+	},
+	pb.DropReason_invalid_source: {"the source address was invalid, or one of the host's own", "Check the flow's source address, and whether %s has it too."},
+	pb.DropReason_forwarding_database: {
+		"the forwarding database gave the frames no way out",
+		"Look up the frames' Ethernet addresses with `bridge fdb show` on %s: an entry is missing or stale, or its port is down or isolated.",
+	},
+	pb.DropReason_port_not_forwarding: {"the bridge port was not in the forwarding state", "Check the spanning tree state of the ports on %s with `bridge link show`."},
+	pb.DropReason_other_mac_address: {
+		"the frames were addressed to another Ethernet address",
+		"Compare the sender's neighbor entry with the address of the interface on %s. The entry may be stale, as after that interface was recreated.",
+	},
+	pb.DropReason_unknown_tunnel_source: {
+		"the tunnel packets came from an address for which the switch has no tunnel",
+		"Make the sender use its registered tunnel address toward %s: compare the source of its route with its ovn-encap-ip, and check for NAT in the underlay.",
+	},
+	pb.DropReason_taken_by_host: {
+		"the host itself took the packets, and had no socket for them",
+		"The destination is a local address of %s, or a rule redirects it there. If it is a service address, check its NAT or IPVS entry; otherwise start the listener, or remove the address.",
+	},
+	pb.DropReason_tc_filter:    {"a tc filter or policer dropped the packets", "Look for the filter whose drops rise on %s with `tc -s filter show dev INTERFACE ingress`, and with egress. An ingress rate limit is such a filter."},
+	pb.DropReason_ipsec_policy: {"an IPsec policy refused the packets", "Check `ip xfrm policy` and `ip xfrm state` on %s."},
 }
 
 var queueNames = map[pb.Queue]string{
@@ -71,8 +110,12 @@ func describeDrop(drop *pb.Drop) string {
 	switch {
 	case drop.GetReason() == pb.DropReason_acl_deny:
 		return describeDenial(drop)
+	case meaning == "" && drop.GetDetail() != "":
+		return drop.GetDetail() + " (unknown)"
 	case meaning == "":
 		return "arrived and never left, with no reason logged (unknown)"
+	case isShaped(drop):
+		return fmt.Sprintf("the shaper %s overflowed %s (%s)", drop.GetDetail(), cmp.Or(queueNames[drop.GetQueue()], "its queue"), drop.GetReason())
 	case queueNames[drop.GetQueue()] != "":
 		meaning = queueNames[drop.GetQueue()] + " was full"
 	case drop.GetMtu() != 0:
@@ -81,7 +124,11 @@ func describeDrop(drop *pb.Drop) string {
 	if drop.GetRuleId() != "" {
 		meaning += ", " + describeRule(drop)
 	}
-	return fmt.Sprintf("%s (%s)", meaning, drop.GetReason())
+	return fmt.Sprintf("%s (%s%s)", meaning, drop.GetReason(), prefixIfSet(": ", drop.GetDetail()))
+}
+
+func isShaped(drop *pb.Drop) bool {
+	return drop.GetReason() == pb.DropReason_queue_full && drop.GetDetail() != ""
 }
 
 // FormatSite returns a loss site as "denied at B: rule 120" or "dropped between A and B: ...".
@@ -107,6 +154,8 @@ func formatLoop(result *pb.DirectionResult) string {
 func (w wording) suggestForSite(site *pb.LossSite, result *pb.DirectionResult) string {
 	switchID, drop := site.GetSwitchId(), site.GetDrop()
 	switch {
+	case w.isLossBySize(site, result):
+		return suggestForLossBySize(site, result)
 	case site.GetKind() == pb.SiteKind_before_hop && site.GetReceiverNicDropped() && countLossyLinksInto(result, switchID) > 1:
 		return fmt.Sprintf("Check the NIC of %s first: it discarded packets, and several links into it lost some of this flow. "+
 			"That does not prove it, so check the underlay too.", switchID)
@@ -120,8 +169,12 @@ func (w wording) suggestForSite(site *pb.LossSite, result *pb.DirectionResult) s
 		return w.suggestForDenial(switchID, drop)
 	case drop.GetReason() == pb.DropReason_ttl_expired && slices.Contains(result.GetLoopSwitchIds(), switchID):
 		return "Check the routes to the destination on " + joinList(result.GetLoopSwitchIds()) + "."
+	case isShaped(drop):
+		return fmt.Sprintf("The traffic exceeds the rate of a shaper on %s (%s): raise that limit, or send less. `tc -s qdisc show` counts its drops.", switchID, drop.GetDetail())
 	case dropWording[drop.GetReason()].nextStep != "":
 		return fmt.Sprintf(dropWording[drop.GetReason()].nextStep, switchID)
+	case drop.GetDetail() != "":
+		return fmt.Sprintf("Inspect the datapath of %s, which gave only this cause: %s.", switchID, drop.GetDetail())
 	default:
 		return fmt.Sprintf("Inspect the datapath of %s: it received the packets, and logged neither a departure nor an error.", switchID)
 	}

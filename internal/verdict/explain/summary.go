@@ -215,6 +215,9 @@ func (w wording) summarizeSite(group packetGroup, isFirstSite bool) string {
 	case pb.DropReason_no_route, pb.DropReason_no_neighbor, pb.DropReason_port_down: // As after a migration.
 		text += prefixIfSet(", sent there by ", Sanitize(site.GetPreviousSwitchId()))
 	}
+	if w.isLossBySize(site, result) {
+		sizes = compareSizes(site, result)
+	}
 	if group.unverifiedCount > 0 {
 		subject, location := fmt.Sprintf("%d more", group.unverifiedCount), FormatSiteLocation(site)
 		if group.packetCount == result.GetMarkedCount() {

@@ -155,6 +155,32 @@ const (
 	DropReason_lb_no_backend   DropReason = 14
 	DropReason_port_down       DropReason = 15
 	DropReason_queue_full      DropReason = 16
+	// The host's packet filter dropped the packet, and no rule is known.
+	DropReason_netfilter DropReason = 17
+	// The packet needed an entry in the connection tracking table, which was full.
+	DropReason_connection_table_full DropReason = 18
+	// Connection tracking refused the packet for another cause, such as the limit of its zone.
+	DropReason_connection_tracking DropReason = 19
+	DropReason_bad_checksum        DropReason = 20
+	// That of the outer IP or UDP header.
+	DropReason_bad_tunnel_checksum DropReason = 21
+	// The route back to the source does not use the interface on which the packet arrived.
+	DropReason_reverse_path DropReason = 22
+	// The source is an address of the host itself, or one that no sender may have.
+	DropReason_invalid_source DropReason = 23
+	// A bridge or a VXLAN interface has no destination for the frame, or has its source elsewhere.
+	DropReason_forwarding_database DropReason = 24
+	// The spanning tree state of the bridge port.
+	DropReason_port_not_forwarding DropReason = 25
+	// The frame's destination is not the Ethernet address of the interface that should route it.
+	DropReason_other_mac_address DropReason = 26
+	// The switch has no tunnel for the outer source address.
+	DropReason_unknown_tunnel_source DropReason = 27
+	// The host took the packet as its own, and had no socket for it.
+	DropReason_taken_by_host DropReason = 28
+	// A filter of Linux's traffic control, which may be a policer.
+	DropReason_tc_filter    DropReason = 29
+	DropReason_ipsec_policy DropReason = 30
 )
 
 // Enum value maps for DropReason.
@@ -177,6 +203,20 @@ var (
 		14: "lb_no_backend",
 		15: "port_down",
 		16: "queue_full",
+		17: "netfilter",
+		18: "connection_table_full",
+		19: "connection_tracking",
+		20: "bad_checksum",
+		21: "bad_tunnel_checksum",
+		22: "reverse_path",
+		23: "invalid_source",
+		24: "forwarding_database",
+		25: "port_not_forwarding",
+		26: "other_mac_address",
+		27: "unknown_tunnel_source",
+		28: "taken_by_host",
+		29: "tc_filter",
+		30: "ipsec_policy",
 	}
 	DropReason_value = map[string]int32{
 		"drop_reason_unspecified": 0,
@@ -196,6 +236,20 @@ var (
 		"lb_no_backend":           14,
 		"port_down":               15,
 		"queue_full":              16,
+		"netfilter":               17,
+		"connection_table_full":   18,
+		"connection_tracking":     19,
+		"bad_checksum":            20,
+		"bad_tunnel_checksum":     21,
+		"reverse_path":            22,
+		"invalid_source":          23,
+		"forwarding_database":     24,
+		"port_not_forwarding":     25,
+		"other_mac_address":       26,
+		"unknown_tunnel_source":   27,
+		"taken_by_host":           28,
+		"tc_filter":               29,
+		"ipsec_policy":            30,
 	}
 )
 
@@ -635,7 +689,10 @@ type Drop struct {
 	IsDefaultDeny bool `protobuf:"varint,21,opt,name=is_default_deny,json=isDefaultDeny,proto3" json:"is_default_deny,omitempty"`
 	// With is_default_deny: where an allow rule would apply to the packet, separated by ", ", such as "security group web".
 	// It has no group that lacks the packet's port.
-	AllowGroups   string `protobuf:"bytes,22,opt,name=allow_groups,json=allowGroups,proto3" json:"allow_groups,omitempty"`
+	AllowGroups string `protobuf:"bytes,22,opt,name=allow_groups,json=allowGroups,proto3" json:"allow_groups,omitempty"`
+	// What else the hop knows of the cause, such as "kernel reason UDP_CSUM". With queue_full it is set only for the queue of a
+	// shaper, and names that, as in "tbf at 10 Mbit/s". It is equal for all packets with one cause.
+	Detail        string `protobuf:"bytes,145,opt,name=detail,proto3" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +793,13 @@ func (x *Drop) GetIsDefaultDeny() bool {
 func (x *Drop) GetAllowGroups() string {
 	if x != nil {
 		return x.AllowGroups
+	}
+	return ""
+}
+
+func (x *Drop) GetDetail() string {
+	if x != nil {
+		return x.Detail
 	}
 	return ""
 }
@@ -2176,7 +2240,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\bmax_size\x18\x04 \x01(\rR\amaxSize\"N\n" +
 	"\vNetworkFlow\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\rR\anetwork\x12%\n" +
-	"\x04flow\x18\x02 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\"\xd8\x02\n" +
+	"\x04flow\x18\x02 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\"\xf1\x02\n" +
 	"\x04Drop\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.hoptrace.v1.DropReasonR\x06reason\x12\x17\n" +
 	"\arule_id\x18\x02 \x01(\tR\x06ruleId\x12\x1d\n" +
@@ -2188,7 +2252,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x0fis_rule_unknown\x18\a \x01(\bR\risRuleUnknown\x12\x1b\n" +
 	"\trule_name\x18\x14 \x01(\tR\bruleName\x12&\n" +
 	"\x0fis_default_deny\x18\x15 \x01(\bR\risDefaultDeny\x12!\n" +
-	"\fallow_groups\x18\x16 \x01(\tR\vallowGroups\"\x90\x04\n" +
+	"\fallow_groups\x18\x16 \x01(\tR\vallowGroups\x12\x17\n" +
+	"\x06detail\x18\x91\x01 \x01(\tR\x06detail\"\x90\x04\n" +
 	"\x05Event\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hoptrace.v1.EventKindR\x04kind\x12\x1b\n" +
 	"\thop_index\x18\x02 \x01(\rR\bhopIndex\x12%\n" +
@@ -2352,7 +2417,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"\x06geneve\x10\x03\x12\r\n" +
 	"\tvxlan_gpe\x10\x04\x12\t\n" +
-	"\x05vxlan\x10\x05*\xb6\x02\n" +
+	"\x05vxlan\x10\x05*\xe2\x04\n" +
 	"\n" +
 	"DropReason\x12\x1b\n" +
 	"\x17drop_reason_unspecified\x10\x00\x12\v\n" +
@@ -2374,7 +2439,21 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\rlb_no_backend\x10\x0e\x12\r\n" +
 	"\tport_down\x10\x0f\x12\x0e\n" +
 	"\n" +
-	"queue_full\x10\x10*E\n" +
+	"queue_full\x10\x10\x12\r\n" +
+	"\tnetfilter\x10\x11\x12\x19\n" +
+	"\x15connection_table_full\x10\x12\x12\x17\n" +
+	"\x13connection_tracking\x10\x13\x12\x10\n" +
+	"\fbad_checksum\x10\x14\x12\x17\n" +
+	"\x13bad_tunnel_checksum\x10\x15\x12\x10\n" +
+	"\freverse_path\x10\x16\x12\x12\n" +
+	"\x0einvalid_source\x10\x17\x12\x17\n" +
+	"\x13forwarding_database\x10\x18\x12\x17\n" +
+	"\x13port_not_forwarding\x10\x19\x12\x15\n" +
+	"\x11other_mac_address\x10\x1a\x12\x19\n" +
+	"\x15unknown_tunnel_source\x10\x1b\x12\x11\n" +
+	"\rtaken_by_host\x10\x1c\x12\r\n" +
+	"\ttc_filter\x10\x1d\x12\x10\n" +
+	"\fipsec_policy\x10\x1e*E\n" +
 	"\x05Queue\x12\x15\n" +
 	"\x11queue_unspecified\x10\x00\x12\v\n" +
 	"\areceive\x10\x01\x12\f\n" +

@@ -24,15 +24,34 @@ var legacyFamilies = []legacyFamily{
 	{"ip6tables-legacy", "ip6_tables_names", unix.AF_INET6, unix.IPPROTO_IPV6, 140, 168},
 }
 
+func (l legacyFamily) listTables() ([]string, error) {
+	names, err := os.ReadFile("/proc/thread-self/net/" + l.namesFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("list the tables of %s: %w", l.program, err)
+	}
+	return strings.Fields(string(names)), nil
+}
+
+// DescribeLegacyTables returns the programs that have tables outside nftables, such as "iptables-legacy", or "" if none is found.
+func DescribeLegacyTables() string {
+	var programs []string
+	for _, family := range legacyFamilies {
+		if names, _ := family.listTables(); len(names) > 0 {
+			programs = append(programs, family.program)
+		}
+	}
+	return strings.Join(programs, " and ")
+}
+
 func (f *MarkReaderFinder) readLegacyTables() error {
 	var uses []markUse
 	for _, family := range legacyFamilies {
 		// A request for a table that is not listed would create it.
-		names, err := os.ReadFile("/proc/thread-self/net/" + family.namesFile)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("list the tables of %s: %w", family.program, err)
+		names, err := family.listTables()
+		if err != nil {
+			return err
 		}
-		for _, name := range strings.Fields(string(names)) {
+		for _, name := range names {
 			entries, err := family.readEntries(name)
 			if err != nil {
 				return fmt.Errorf("read table %s of %s: %w", name, family.program, err)

@@ -32,6 +32,9 @@ const (
 	minKernelVersion = 6<<16 | 6<<8
 	// RuleGroup is the nftables chain in which a packet can be denied.
 	RuleGroup = "inet lab acl"
+	// SilentDropAction forwards a packet, in a chain of the netdev family, to an interface that does not exist. The kernel
+	// frees it without a reason.
+	SilentDropAction = "fwd to 2000000000"
 )
 
 // The chain "classify" precedes connection tracking, whose zone is the network.
@@ -140,7 +143,7 @@ func (h *Host) BuildAgentArguments(switchID, certificateDirectory, listenAddress
 	peersPath := filepath.Join(h.Directory, "peers.txt")
 	return []string{
 			"agent", "linux", "--switch-id", switchID, "--certificate-directory", certificateDirectory, "--listen-address", listenAddress,
-			"--underlay-interface", UnderlayInterface, "--tunnel-interface", TunnelInterface, "--peers-file", peersPath, "--ports-file", h.getPortsPath(), "--nftables",
+			"--underlay-interface", UnderlayInterface, "--tunnel-interface", TunnelInterface, "--peers-file", peersPath, "--ports-file", h.getPortsPath(),
 			// The programs that stand in for the Geneve driver treat every skb->mark alike.
 			"--mark-safe-interface", UnderlayInterface + "," + TunnelInterface,
 		},

@@ -94,6 +94,10 @@ func newSiteShare(site *pb.LossSite) *pb.IncidentShare {
 	share := &pb.IncidentShare{PacketCount: site.GetPacketCount(), Site: &pb.LossSite{
 		Kind: site.GetKind(), SwitchId: site.GetSwitchId(), Drop: site.GetDrop(), ReceiverNicDropped: site.GetReceiverNicDropped(),
 	}}
+	if site.GetDrop().GetDetail() != "" { // It may describe a port of another tenant than the incident's reader.
+		share.Site.Drop = proto.CloneOf(site.GetDrop())
+		share.Site.Drop.Detail = ""
+	}
 	switch drop := site.GetDrop(); {
 	case site.GetKind() != pb.SiteKind_before_hop:
 		share.Key = hashFields(hopTerm, site.GetSwitchId(), drop.GetReason().String(), drop.GetRuleGroup(), drop.GetRuleId())
