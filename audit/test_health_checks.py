@@ -67,10 +67,13 @@ class HealthChecksTest(CheckTestCase):
 
         self.assert_results(checks_health.check_early_ends, {
             "total loss": build_entries("total_loss", 6, marked_count=66), "a sparse flow": build_entries("total_loss", 11, marked_count=3),
+            "a whole denial": build_entries("total_loss", 2, "denied", marked_count=16),
             "the window ended": build_entries("lasting_loss", 11, marked_count=20, delivered_count=1, sample_period={"end": "10.2s"}),
             "a switch that is down": [*build_entries("path_unobservable", 65), build_fault(KILL, 1)],
         }, {
             "65 marks": build_entries("total_loss", 6, marked_count=65), "2 marks": build_entries("total_loss", 11, marked_count=2),
+            "15 denials": build_entries("total_loss", 2, "denied", marked_count=15),
+            "a partial denial": build_entries("total_loss", 2, "denied", marked_count=16, delivered_count=1),
             "few marks and a delivery": build_entries("lasting_loss", 11, marked_count=20, delivered_count=1, sample_period={"end": "9s"}),
             "under 5 s": build_entries("lasting_loss", 4, marked_count=66), "no_loss": build_entries("lasting_loss", 6, "no_loss", marked_count=66),
             "a switch that is not yet down": [*build_entries("path_unobservable", 50), build_fault(KILL, 1)],

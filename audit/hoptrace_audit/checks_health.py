@@ -17,6 +17,7 @@ DURATION_TOLERANCE = 1.5
 DEFAULT_SWITCH_DOWN_AFTER = 60
 MIN_LOSS_DURATION, MIN_SPARSE_LOSS_DURATION = 5, 10
 MIN_MARKED_COUNTS, MIN_SPARSE_MARKED_COUNT = {"forward": 66, "reply": 44}, 3
+MIN_DENIED_COUNT = 16
 # The faults of a switch that make each reason true.
 FAULTS_BY_REASON = {"hop_restarted": AGENT_RESTART_FAULTS, "hop_unreachable": CONNECTION_FAULTS, "hop_stalled": STALL_FAULTS}
 
@@ -78,7 +79,7 @@ def check_dead_switch_notices(history: History) -> Results:
 def find_early_end_problem(history: History, trace: Json, duration: float) -> str | None:
     verdict, flow = trace["verdict"], history.get_flow(trace)
     directions = verdict.get("directions", [])
-    if verdict["end_cause"] not in ("total_loss", "lasting_loss", "awaited_loss", "path_unobservable"):
+    if verdict["end_cause"] not in ("total_loss", "lasting_loss", "link_loss", "awaited_loss", "path_unobservable"):
         return None
     if verdict["end_cause"] == "awaited_loss" and not trace["request"].get("wait_for_loss"):
         return "awaited_loss without wait_for_loss"
@@ -103,7 +104,10 @@ def find_early_end_problem(history: History, trace: Json, duration: float) -> st
     if has_window_ended or is_at_cap or trace["request"].get("wait_for_loss"):
         # No more marks could come, or the trace waited for this loss and it is over.
         return None
-    if not is_sparse and not any(direction["marked_count"] >= MIN_MARKED_COUNTS[direction["direction"]] for direction in lossy_directions):
+    is_whole_denial = verdict["outcome"] == "denied" and any(
+        direction["marked_count"] >= MIN_DENIED_COUNT and "delivered_count" not in direction and len(direction["loss_sites"]) == 1
+        for direction in lossy_directions)
+    if not is_sparse and not is_whole_denial and not any(direction["marked_count"] >= MIN_MARKED_COUNTS[direction["direction"]] for direction in lossy_directions):
         return f"{marked_count} marked packets"
     return f"{duration:.1f} s of loss" if verdict["end_cause"] == "lasting_loss" and duration < MIN_LOSS_DURATION else None
 

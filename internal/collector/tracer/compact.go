@@ -72,4 +72,3 @@ func (t *Tracer) claimDeparturesOf(sender *session) {
 		})
 	}
 }
-

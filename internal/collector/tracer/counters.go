@@ -39,9 +39,7 @@ func (t *Tracer) countSilentLinks() {
 			}
 		}
 		// Telling stripped marks from heavy loss takes readings of both ends at about the same time.
-		if slices.ContainsFunc(link.receiver.epoch.Watermark().GetCounters(), func(reading *pb.CounterReading) bool {
-			return !reading.GetSent() && reading.GetPeer() == link.sender.switchID && reading.GetPacketCount() > 0
-		}) && !t.review.hasStrippedMarks {
+		if link.hasUnmarkedArrivals() && !t.review.hasStrippedMarks {
 			dueTime := link.receiver.fetches.time + timing.counterReadInterval<<min(link.receiver.fetches.unansweredCount/2, 4)
 			link.receiver.requestWatermark(t.now, dueTime, false)
 			link.sender.requestWatermark(t.now, dueTime, false)
@@ -174,6 +172,13 @@ func (t *Tracer) countNewFlows(sender, receiver *session, departures []*pb.Depar
 			receiver.counters = append(receiver.counters, &pb.Counter{CounterId: counterID, Peer: sender.switchID, Flows: flows, Filter: o.GetFilter()})
 		}
 	}
+}
+
+// hasUnmarkedArrivals reports whether the receiver's latest reading has counted a packet from the sender.
+func (l *silentLink) hasUnmarkedArrivals() bool {
+	return slices.ContainsFunc(l.receiver.epoch.Watermark().GetCounters(), func(reading *pb.CounterReading) bool {
+		return !reading.GetSent() && reading.GetPeer() == l.sender.switchID && reading.GetPacketCount() > 0
+	})
 }
 
 // hasCounter reports whether one of counters counts the packets of direction that arrive on l.

@@ -117,7 +117,10 @@ func (t *Tracer) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) {
 	for index := range analysis.Samples {
 		sample := &analysis.Samples[index]
 		ends := t.listPathEnds(analysis, sample)
-		isLossExplained = isLossExplained && !hasUnexplainedLoss(analysis, sample.Direction, ends.ends)
+		isPaused := t.hasOrigin(func(o *origin) bool { return o.GetDirection() == sample.Direction && o.isPaused() })
+		t.review.linkSuspicions[sample.Direction] = findLinkSuspicion(analysis, sample, ends.ends)
+		isLossExplained = isLossExplained && !hasUnexplainedLoss(analysis, sample.Direction, ends.ends) &&
+			(!isPaused || !hasOverdueElsewhere(analysis, sample.Direction, ends.ends))
 		for _, end := range ends.ends {
 			cause, isTotal := pb.EndCause_lasting_loss, len(ends.ends) == 1 && ends.otherCount == 0 && !t.hasDelivery(sample.Direction)
 			switch {
@@ -143,6 +146,13 @@ func (t *Tracer) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) {
 			if hasLasted && end.lastTime >= ends.lastMarkTime-t.getTransitBound()-timing.recentLossTime && found.cause != pb.EndCause_lasting_loss {
 				found.cause = cause
 			}
+			lastsUntilPause := isPaused && end.site.Kind == pb.SiteKind_before_hop && end.lastTime >= ends.lastMarkTime-t.computeMarkingTime(recentMarkCount)
+			if lastsUntilPause && found.cause == pb.EndCause_end_cause_unspecified {
+				found.cause = cause
+				if cause == pb.EndCause_lasting_loss {
+					found.cause = pb.EndCause_link_loss
+				}
+			}
 		}
 	}
 	if !isLossExplained {
@@ -163,18 +173,21 @@ func (t *Tracer) endEarly() {
 	if t.review.earlyEnd.cause == pb.EndCause_end_cause_unspecified {
 		return
 	}
-	isSufficient := len(t.newOrigins) == 0 && !t.isLookingForNIC()
+	isSufficient := !t.isFollowingOrigins()
 	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
-		isSufficient = t.checkSampleSize(direction) && isSufficient
+		isSufficient = t.checkSampleSize(direction, proof.MinSampleCount) && isSufficient
 	}
 	if isSufficient || t.review.earlyEnd.isImmediate {
 		t.proposeStop(t.review.earlyEnd.cause)
 	}
 }
 
-// checkSampleSize reports whether direction has enough marks to show a second site, or no more can be expected of it.
+// isFollowingOrigins reports whether an origin is about to be added.
+func (t *Tracer) isFollowingOrigins() bool { return len(t.newOrigins) > 0 || t.isLookingForNIC() }
+
+// checkSampleSize reports whether direction has minCount marks, or no more can be expected of it.
 // If not, it asks for the status of its samplers when they will have.
-func (t *Tracer) checkSampleSize(direction pb.Direction) bool {
+func (t *Tracer) checkSampleSize(direction pb.Direction, minCount uint32) bool {
 	var markedCount uint32
 	var rate float64
 	var active []*origin
@@ -189,7 +202,7 @@ func (t *Tracer) checkSampleSize(direction pb.Direction) bool {
 		}
 	}
 	markedCount = max(markedCount, t.review.sampleCounts[direction])
-	missingCount := proof.MinSampleCount - min(proof.MinSampleCount, markedCount-min(markedCount, t.review.voidCounts[direction]))
+	missingCount := minCount - min(minCount, markedCount-min(markedCount, t.review.voidCounts[direction]))
 	if direction == pb.Direction_reply && len(active) > 0 {
 		expectedCount := uint32(min(proof.MinSampleCount, rate*max(t.computeMarkingTime(proof.MinSampleCount), timing.lastingLossTime).Seconds()))
 		missingCount -= min(missingCount, proof.MinSampleCount-max(minSlowReplyCount, expectedCount))
@@ -208,16 +221,23 @@ func (t *Tracer) checkSampleSize(direction pb.Direction) bool {
 // hasUnexplainedLoss reports whether the counters show loss at a hop or link where no marked packet has ended.
 func hasUnexplainedLoss(analysis *proof.Analysis, direction pb.Direction, ends []pathEnd) bool {
 	return slices.ContainsFunc(analysis.Evidence.GetBalances(), func(balance *pb.CountBalance) bool {
-		site := proof.Site{
-			Kind: pb.SiteKind_at_hop, SwitchID: analysis.Epochs[balance.GetToEpochIndex()].GetSwitchId(), PreviousSwitchID: analysis.Epochs[balance.GetFromEpochIndex()].GetSwitchId(),
-		}
-		if balance.GetScope() == pb.CountScope_link_scope {
-			site.Kind = pb.SiteKind_before_hop
-		}
-		return balance.GetDirection() == direction && balance.GetScope() != pb.CountScope_path_scope &&
-			analysis.IsCountedLoss(balance.GetMissingCount(), balance.GetEnteredCount()) && 100*balance.GetMissingCount() >= unexplainedLossPercent*balance.GetEnteredCount() &&
-			!slices.ContainsFunc(ends, func(end pathEnd) bool {
-				return end.provenCount+end.unobservableCount > 0 && isSameLocation(end.site, site)
-			})
+		missingCount, enteredCount := balance.GetMissingCount(), balance.GetEnteredCount()
+		isLarge := analysis.IsCountedLoss(missingCount, enteredCount) && 100*missingCount >= unexplainedLossPercent*enteredCount
+		return isLarge && isUnexplainedSection(analysis, balance, direction, ends)
 	})
+}
+
+// isUnexplainedSection reports whether balance is that of a hop or link of direction at which none of ends is known for good.
+func isUnexplainedSection(analysis *proof.Analysis, balance *pb.CountBalance, direction pb.Direction, ends []pathEnd) bool {
+	site := proof.Site{
+		Kind: pb.SiteKind_at_hop, SwitchID: analysis.Epochs[balance.GetToEpochIndex()].GetSwitchId(),
+		PreviousSwitchID: analysis.Epochs[balance.GetFromEpochIndex()].GetSwitchId(),
+	}
+	if balance.GetScope() == pb.CountScope_link_scope {
+		site.Kind = pb.SiteKind_before_hop
+	}
+	return balance.GetDirection() == direction && balance.GetScope() != pb.CountScope_path_scope &&
+		!slices.ContainsFunc(ends, func(end pathEnd) bool {
+			return end.provenCount+end.unobservableCount > 0 && isSameLocation(end.site, site)
+		})
 }

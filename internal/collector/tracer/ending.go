@@ -92,7 +92,7 @@ func (t *Tracer) computeLatestStop() time.Duration {
 // updatePhase moves between marking and proving.
 func (t *Tracer) updatePhase() {
 	e := &t.ending
-	if len(t.newOrigins) > 0 || t.isLookingForNIC() || t.hasOrigin(func(o *origin) bool { return !t.hasEnded(o) }) {
+	if t.isFollowingOrigins() || t.hasOrigin(func(o *origin) bool { return !t.hasEnded(o) }) {
 		t.phase, e.closeTime = marking, unset
 		return
 	}

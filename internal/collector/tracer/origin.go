@@ -41,6 +41,7 @@ type origin struct {
 	// sent is what the hop's latest request said.
 	sent      samplerSettings
 	limit     markLimit
+	pause     marginPause
 	discovery discovery
 }
 

@@ -12,10 +12,10 @@ import (
 // The proof for which marking ended early is not final. Later counts can contradict it, and a restart of a hop or a change
 // of owner can destroy one of its premises. A sampler that has stopped never marks again, so new origins use the rest of the cap.
 
-// hasWithdrawnLoss reports whether marking was stopped for a proven loss, and the latest review has none.
+// hasWithdrawnLoss reports whether marking was stopped for a proven loss, and the latest review has none, or shows that the sample was too short.
 func (t *Tracer) hasWithdrawnLoss() bool {
 	cause := t.ending.stopCause
-	return fact.IsEarlyEnd(cause) && cause != pb.EndCause_path_unobservable && !t.review.hasProvenLoss
+	return fact.IsEarlyEnd(cause) && cause != pb.EndCause_path_unobservable && (!t.review.hasProvenLoss || t.hasPartialDenial())
 }
 
 // resumeMarking stores the origins that take over from those that the early end stopped, and returns end_cause_unspecified.

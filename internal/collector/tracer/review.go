@@ -33,6 +33,9 @@ type review struct {
 	probePauseDuration time.Duration
 	// hasEndedPacket is set if a packet has come as far as it will.
 	hasEndedPacket, hasStrippedMarks bool
+	// hasMixedFates is the result of that function.
+	hasMixedFates  bool
+	linkSuspicions [pb.Direction_reply + 1]linkSuspicion
 	// hasProvenLoss is set if the verdict would name a site.
 	hasProvenLoss bool
 	// hasMissingPacket is set if a packet that was marked a transit bound before the latest round is not known to be delivered.
@@ -99,7 +102,7 @@ func (t *Tracer) summarize() *proof.Prover {
 		Window: int64(t.plan.GetWindow().AsDuration()), MarksPerSecond: t.plan.GetMarksPerSecond(), CloseTime: int64(t.now),
 		Destinations: t.plan.GetDestinations(), SoleGatewayId: t.plan.GetSoleGatewayId(), WaitsForLoss: t.plan.GetWaitsForLoss(),
 	}
-	summary.HasResumedMarking = t.state.GetWithdrawnOriginCount() > 0
+	summary.HasResumedMarking, summary.MarginPauses = t.state.GetWithdrawnOriginCount() > 0, t.listMarginPauses()
 	if t.state.GetRequestedEnd() == pb.EndCause_restored_from_backup {
 		// It decides which records belong to a grant.
 		summary.EndCause = pb.EndCause_restored_from_backup
@@ -152,7 +155,7 @@ func (t *Tracer) analyze(summary *proof.Prover) {
 			}
 		}
 	}
-	r.hasLinkFailure = hasLinkFailure(analysis)
+	r.hasLinkFailure, r.hasMixedFates = hasLinkFailure(analysis), hasMixedFates(analysis)
 	t.awaitSilentLinks(analysis)
 	t.awaitFingerprints()
 	// The path's counts omit the connections of a wildcard that have no mark, and those of its links and hops do not.

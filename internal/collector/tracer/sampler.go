@@ -159,6 +159,7 @@ func (t *Tracer) paceOrigins() {
 		if l.sendTime != unset && o.sampler != nil && o.session.hasAnswered(l.sendTime) {
 			l.isAcknowledged = true
 		}
+		t.updateMarginPause(o)
 		switch desired := t.chooseLimit(o, keepsProbes); {
 		case desired != l.desired:
 			l.request(desired)
@@ -199,7 +200,7 @@ func (t *Tracer) chooseLimit(o *origin, keepsProbes bool) uint32 {
 	case t.isPathBlocked(o) || (t.preparation == preparationGranted && t.hasUncountedSilentLink(silentLinkPauseDelay)):
 		return 0
 	}
-	limit := t.chooseCounterLimit(o.GetDirection())
+	limit := min(t.chooseCounterLimit(o.GetDirection()), o.pause.getLimit())
 	if keepsProbes {
 		limit = min(limit, t.computeProbeLimit(o))
 	}

@@ -20,6 +20,8 @@ type session struct {
 	isHint bool
 	// hasForwarded and hasDelivered are set once a status of any epoch has told of marks that left for a tunnel or a port.
 	hasForwarded, hasDelivered bool
+	// hasDenied is set once it has logged a denial by a rule.
+	hasDenied bool
 	// hasLostDeliveryCounts is set once the switch has restarted after a delivery.
 	hasLostDeliveryCounts bool
 	// isCountingStandby is set if it counts because it may have taken over the address of another switch.
@@ -190,6 +192,7 @@ func (s *session) acceptStatus(now time.Duration, status *pb.HopStatus, epoch *e
 // they were held, and asking for the missing ones again would double the work of the drain. See journal/backlog-drain.md.
 func (s *session) acceptBatch(now time.Duration, batch *pb.RecordBatch) (delay time.Duration) {
 	s.heardTime, s.isOnPath = now, s.isOnPath || len(batch.GetSequenceDeltas()) > 0
+	s.hasDenied = s.hasDenied || hasLoggedDenial(batch)
 	f := &s.fetches
 	if batch.GetWatermark() != nil {
 		f.unansweredCount = 0

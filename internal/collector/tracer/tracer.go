@@ -318,6 +318,7 @@ func (t *Tracer) drive() {
 	if t.phase == marking {
 		t.endEarly()
 		t.countSilentLinks()
+		t.endOnDenial()
 		t.updateSpread()
 		t.balanceGateways()
 		t.paceOrigins()

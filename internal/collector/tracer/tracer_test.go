@@ -36,7 +36,7 @@ func TestTraceReachesItsVerdict(t *testing.T) {
 		expectedLateCount  int
 	}{
 		{"healthy", "no_loss", func(*network) {}, 32 * time.Second, 300, 300, 0},
-		{"total denial ends early", "denied at_hop s3", func(n *network) { n.switches[3].denies = true }, 9 * time.Second, 66, 90, 0},
+		{"total denial ends early", "denied at_hop s3", func(n *network) { n.switches[3].denies = true }, 4 * time.Second, 16, 24, 0},
 		{"total loss on a link ends early", "dropped before_hop s3", func(n *network) { n.switches[2].losesOnLink = true }, 14500 * time.Millisecond, 66, 90, 0},
 		{"stripped marks", "inconclusive mark_lost s3", func(n *network) { n.switches[2].stripsOnLink = true }, 15 * time.Second, 66, 90, 0},
 		{"loss that starts late", "dropped before_hop s2", func(n *network) {

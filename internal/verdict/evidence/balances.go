@@ -106,6 +106,10 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		sums, tailDeficit := &s.imbalances[balance.GetDirection()], max(0, end.missingCount-2*run.noise)
 		tailMissingCount := s.attributeTail(balance, last, &end, tailDeficit)
 		end.uncertainCount += tailDeficit - tailMissingCount
+		if anchoredMissingCount > 0 && tailMissingCount == 0 && s.endsInPause(last.packetID) {
+			// The tail's loss is unknown, and its packets would dilute the rate that the marks have delimited.
+			end.enteredCount, balance.IsPartial = 0, true
+		}
 		enteredCount, missingCount := anchoredCount+end.enteredCount, anchoredMissingCount+tailMissingCount
 		balance.EnteredCount += uint64(enteredCount)
 		balance.MissingCount += uint64(min(missingCount, enteredCount))

@@ -15,8 +15,9 @@ func (s *summarizer) groupPackets() [][]int {
 		originIndex  uint32
 		isPathSearch bool
 		// followsVanished lets a sample begin again after the last packet that vanished on a link.
-		followsVanished bool
-		eventHash       uint64
+		// followsPause does the same after a pb.MarginPause.
+		followsVanished, followsPause bool
+		eventHash                     uint64
 	}
 	groups := s.packetGroups[:0]
 	groupIndexes := map[groupKey][]int{}
@@ -27,12 +28,13 @@ func (s *summarizer) groupPackets() [][]int {
 		}
 	}
 	var currentGrant *pb.Grant
-	current := -1
+	current, currentFollowsPause := -1, false
 	for packetID, grant := range s.listPackets {
-		if grant != currentGrant || !s.haveSameEvents(groups[current][0], packetID) {
+		followsPause := s.followsMarginPause(packetID, grant)
+		if grant != currentGrant || followsPause != currentFollowsPause || !s.haveSameEvents(groups[current][0], packetID) {
 			lastID, hasVanished := lastVanishedIDs[grant.GetOriginIndex()]
 			isDelivered := s.log.traits[s.packets[packetID][len(s.packets[packetID])-1].eventIndex].isDelivery
-			key := groupKey{grant.GetOriginIndex(), fact.IsPathSearch(grant), hasVanished && isDelivered && packetID > lastID, s.hashEvents(packetID)}
+			key := groupKey{grant.GetOriginIndex(), fact.IsPathSearch(grant), hasVanished && isDelivered && packetID > lastID, followsPause, s.hashEvents(packetID)}
 			if match := slices.IndexFunc(groupIndexes[key], func(index int) bool { return s.haveSameEvents(groups[index][0], packetID) }); match >= 0 {
 				current = groupIndexes[key][match]
 			} else {
@@ -40,12 +42,22 @@ func (s *summarizer) groupPackets() [][]int {
 				groups[current] = groups[current][:0]
 				groupIndexes[key] = append(groupIndexes[key], current)
 			}
-			currentGrant = grant
+			currentGrant, currentFollowsPause = grant, followsPause
 		}
 		groups[current] = append(groups[current], packetID)
 	}
 	s.packetGroups = groups
 	return groups
+}
+
+// followsMarginPause reports whether packetID, which is of grant, was first logged after a pause of its sampler.
+func (s *summarizer) followsMarginPause(packetID int, grant *pb.Grant) bool {
+	for _, pause := range s.evidence.GetMarginPauses() {
+		if first := &s.packets[packetID][0]; pause.GetOriginIndex() == grant.GetOriginIndex() {
+			return s.getClock(first).Earliest(first.time) > pause.GetTime()
+		}
+	}
+	return false
 }
 
 func (s *summarizer) haveSameEvents(leftID, rightID int) bool {

@@ -121,6 +121,12 @@ func (s *summarizer) findCloseTime(packetID int) (closeTime, sinceMark int64, is
 	return s.getClock(first).Earliest(sampler.GetCloseTime()), sampler.GetCloseTime() - first.time, true
 }
 
+// endsInPause reports whether the sampler of packetID could not mark most of the packets between its last mark and its end.
+func (s *summarizer) endsInPause(packetID int) bool {
+	matches := s.findSampler(packetID).GetTailMatches()
+	return matches.GetUnmarkableCount() >= fact.MinCountedLoss && 2*matches.GetUnmarkableCount() > matches.GetMatchedCount()
+}
+
 func (s *summarizer) isSamplerClosed(packetID int) bool {
 	return fact.IsClosed(s.findSampler(packetID).GetState())
 }

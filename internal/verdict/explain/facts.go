@@ -14,6 +14,7 @@ var endCauseWording = map[pb.EndCause]string{
 	pb.EndCause_sample_complete:      "marking reached the cap or the window",
 	pb.EndCause_total_loss:           "early, on proven total loss at one site",
 	pb.EndCause_lasting_loss:         "early, on proven loss that went on",
+	pb.EndCause_link_loss:            "early, on proven loss on a link",
 	pb.EndCause_awaited_loss:         "early, on the proven loss that it waited for",
 	pb.EndCause_path_unobservable:    "early, because the packets end at a switch that is down or on a link that carries no mark",
 	pb.EndCause_write_refused:        "the store refused a write of the trace",

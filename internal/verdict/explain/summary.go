@@ -132,6 +132,8 @@ func describeSampleRestart(result *pb.DirectionResult) string {
 		event = "the NIC left " + restart.GetSwitchId()
 	case pb.InconclusiveReason_hop_restarted:
 		event = restart.GetSwitchId() + " restarted"
+	case pb.InconclusiveReason_transit_bound_exceeded:
+		event = "a pause for packets that reached " + restart.GetSwitchId() + " late"
 	}
 	return Sanitize("the sample began again after " + event + ", and does not cover the time before")
 }

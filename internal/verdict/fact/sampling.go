@@ -230,7 +230,9 @@ func (s *Set) explainIncompleteSample(reported *Fact) *Fact {
 
 // IsEarlyEnd reports whether cause is a finding that stopped the marking in both directions.
 func IsEarlyEnd(cause pb.EndCause) bool {
-	return slices.Contains([]pb.EndCause{pb.EndCause_total_loss, pb.EndCause_lasting_loss, pb.EndCause_awaited_loss, pb.EndCause_path_unobservable}, cause)
+	return slices.Contains([]pb.EndCause{
+		pb.EndCause_total_loss, pb.EndCause_lasting_loss, pb.EndCause_link_loss, pb.EndCause_awaited_loss, pb.EndCause_path_unobservable,
+	}, cause)
 }
 
 // checkStallsReported checks that the switch has reported on each gap between the origin's marks that is long enough for a stall.

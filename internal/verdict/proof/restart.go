@@ -9,7 +9,7 @@ import (
 
 // SampleRestart is a time in which the trace could not observe the flow, and before which a sample claims nothing.
 type SampleRestart struct {
-	// Reason is hop_restarted, hop_not_armed or, for a migration, nic_not_found.
+	// Reason is hop_restarted, hop_not_armed, transit_bound_exceeded for a pause that late packets caused or, for a migration, nic_not_found.
 	Reason   pb.InconclusiveReason
 	SwitchID string
 	Interval fact.Interval
@@ -65,7 +65,7 @@ func (a *Analysis) isMarkedAfter(group *Group, instant fact.Time) bool {
 // findSampleRestart returns the last event that interrupted sample. It returns nil if there is none, or if a packet is
 // unproven for another cause.
 func (a *Analysis) findSampleRestart(sample *Sample) *SampleRestart {
-	restarts := a.listAgentOutages(sample)
+	restarts := slices.Concat(a.listAgentOutages(sample), a.listMarginPauses(sample))
 	for _, origin := range sample.Origins {
 		if sample.Direction == pb.Direction_forward && origin.LacksPort() && origin.MatchedCount > 0 {
 			restarts = append(restarts, SampleRestart{pb.InconclusiveReason_nic_not_found, origin.GetSwitchId(), fact.Interval{Start: origin.Open.End, End: origin.Open.End}})
@@ -105,6 +105,19 @@ func (a *Analysis) findSampleRestart(sample *Sample) *SampleRestart {
 		return nil
 	}
 	return &last
+}
+
+// listMarginPauses returns the pauses of sample in which marking waited for packets that turned out to be late.
+func (a *Analysis) listMarginPauses(sample *Sample) (restarts []SampleRestart) {
+	slowLinks := a.Evidence.GetSlowLinks()
+	for _, pause := range a.Evidence.GetMarginPauses() {
+		index, origins := int(pause.GetOriginIndex()), a.Evidence.GetOrigins()
+		if len(slowLinks) > 0 && index < len(origins) && origins[index].GetDirection() == sample.Direction {
+			instant := fact.NewCollectorTime(pause.GetTime())
+			restarts = append(restarts, SampleRestart{pb.InconclusiveReason_transit_bound_exceeded, slowLinks[0].GetToSwitchId(), fact.Interval{Start: instant, End: instant}})
+		}
+	}
+	return restarts
 }
 
 // listAgentOutages returns the restarts of hops in the middle of the path that only lost their agents. Marking pauses for those.

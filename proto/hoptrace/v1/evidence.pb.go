@@ -190,21 +190,24 @@ const (
 	EndCause_awaited_loss EndCause = 8
 	// The store refused a write of the trace, so marking stopped or the evidence omits packets.
 	EndCause_write_refused EndCause = 9
+	// Marking stopped early, because a link was proven to lose packets up to the end of a sample that took under 5 s.
+	EndCause_link_loss EndCause = 220
 )
 
 // Enum value maps for EndCause.
 var (
 	EndCause_name = map[int32]string{
-		0: "end_cause_unspecified",
-		1: "sample_complete",
-		2: "total_loss",
-		3: "deadline_reached",
-		4: "cancel_requested",
-		5: "restored_from_backup",
-		6: "lasting_loss",
-		7: "path_unobservable",
-		8: "awaited_loss",
-		9: "write_refused",
+		0:   "end_cause_unspecified",
+		1:   "sample_complete",
+		2:   "total_loss",
+		3:   "deadline_reached",
+		4:   "cancel_requested",
+		5:   "restored_from_backup",
+		6:   "lasting_loss",
+		7:   "path_unobservable",
+		8:   "awaited_loss",
+		9:   "write_refused",
+		220: "link_loss",
 	}
 	EndCause_value = map[string]int32{
 		"end_cause_unspecified": 0,
@@ -217,6 +220,7 @@ var (
 		"path_unobservable":     7,
 		"awaited_loss":          8,
 		"write_refused":         9,
+		"link_loss":             220,
 	}
 )
 
@@ -353,8 +357,10 @@ type Evidence struct {
 	WaitsForLoss bool `protobuf:"varint,100,opt,name=waits_for_loss,json=waitsForLoss,proto3" json:"waits_for_loss,omitempty"`
 	// If the marks of a wildcard are sparse: one for each direction whose counters leave something open.
 	WildcardCoverages []*WildcardCoverage `protobuf:"bytes,101,rep,name=wildcard_coverages,json=wildcardCoverages,proto3" json:"wildcard_coverages,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The pauses in which marking waited for packets that had vanished on a link, and after which it went on.
+	MarginPauses  []*MarginPause `protobuf:"bytes,220,rep,name=margin_pauses,json=marginPauses,proto3" json:"margin_pauses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
@@ -632,6 +638,66 @@ func (x *Evidence) GetWildcardCoverages() []*WildcardCoverage {
 	return nil
 }
 
+func (x *Evidence) GetMarginPauses() []*MarginPause {
+	if x != nil {
+		return x.MarginPauses
+	}
+	return nil
+}
+
+type MarginPause struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OriginIndex uint32                 `protobuf:"varint,1,opt,name=origin_index,json=originIndex,proto3" json:"origin_index,omitempty"`
+	// A time between the last mark before the pause and the first after it.
+	Time          int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarginPause) Reset() {
+	*x = MarginPause{}
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarginPause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarginPause) ProtoMessage() {}
+
+func (x *MarginPause) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarginPause.ProtoReflect.Descriptor instead.
+func (*MarginPause) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MarginPause) GetOriginIndex() uint32 {
+	if x != nil {
+		return x.OriginIndex
+	}
+	return 0
+}
+
+func (x *MarginPause) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 // WildcardCoverage is what the counters of a wildcard's selector leave open about the connections that had no mark.
 type WildcardCoverage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -647,7 +713,7 @@ type WildcardCoverage struct {
 
 func (x *WildcardCoverage) Reset() {
 	*x = WildcardCoverage{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +725,7 @@ func (x *WildcardCoverage) String() string {
 func (*WildcardCoverage) ProtoMessage() {}
 
 func (x *WildcardCoverage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +738,7 @@ func (x *WildcardCoverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WildcardCoverage.ProtoReflect.Descriptor instead.
 func (*WildcardCoverage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WildcardCoverage) GetDirection() Direction {
@@ -711,7 +777,7 @@ type Destination struct {
 
 func (x *Destination) Reset() {
 	*x = Destination{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +789,7 @@ func (x *Destination) String() string {
 func (*Destination) ProtoMessage() {}
 
 func (x *Destination) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +802,7 @@ func (x *Destination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destination.ProtoReflect.Descriptor instead.
 func (*Destination) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Destination) GetDirection() Direction {
@@ -793,7 +859,7 @@ type ReplyCoverage struct {
 
 func (x *ReplyCoverage) Reset() {
 	*x = ReplyCoverage{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +871,7 @@ func (x *ReplyCoverage) String() string {
 func (*ReplyCoverage) ProtoMessage() {}
 
 func (x *ReplyCoverage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +884,7 @@ func (x *ReplyCoverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyCoverage.ProtoReflect.Descriptor instead.
 func (*ReplyCoverage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplyCoverage) GetWatchedDeliveryCounts() []uint32 {
@@ -922,7 +988,7 @@ type CountBalance struct {
 
 func (x *CountBalance) Reset() {
 	*x = CountBalance{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1000,7 @@ func (x *CountBalance) String() string {
 func (*CountBalance) ProtoMessage() {}
 
 func (x *CountBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1013,7 @@ func (x *CountBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountBalance.ProtoReflect.Descriptor instead.
 func (*CountBalance) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CountBalance) GetDirection() Direction {
@@ -1085,7 +1151,7 @@ type MarkPeriod struct {
 
 func (x *MarkPeriod) Reset() {
 	*x = MarkPeriod{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1163,7 @@ func (x *MarkPeriod) String() string {
 func (*MarkPeriod) ProtoMessage() {}
 
 func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1176,7 @@ func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkPeriod.ProtoReflect.Descriptor instead.
 func (*MarkPeriod) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MarkPeriod) GetDirection() Direction {
@@ -1171,7 +1237,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1249,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1262,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Origin) GetDirection() Direction {
@@ -1281,7 +1347,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1359,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1372,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Grant) GetOriginIndex() uint32 {
@@ -1373,7 +1439,7 @@ type HopEvidence struct {
 
 func (x *HopEvidence) Reset() {
 	*x = HopEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1451,7 @@ func (x *HopEvidence) String() string {
 func (*HopEvidence) ProtoMessage() {}
 
 func (x *HopEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1464,7 @@ func (x *HopEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEvidence.ProtoReflect.Descriptor instead.
 func (*HopEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HopEvidence) GetSwitchId() string {
@@ -1524,7 +1590,7 @@ type EpochEvidence struct {
 
 func (x *EpochEvidence) Reset() {
 	*x = EpochEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1602,7 @@ func (x *EpochEvidence) String() string {
 func (*EpochEvidence) ProtoMessage() {}
 
 func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1615,7 @@ func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEvidence.ProtoReflect.Descriptor instead.
 func (*EpochEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EpochEvidence) GetSwitchId() string {
@@ -1694,7 +1760,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1772,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1785,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClockSample) GetRequestTime() int64 {
@@ -1763,7 +1829,7 @@ type Trail struct {
 
 func (x *Trail) Reset() {
 	*x = Trail{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1841,7 @@ func (x *Trail) String() string {
 func (*Trail) ProtoMessage() {}
 
 func (x *Trail) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1854,7 @@ func (x *Trail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trail.ProtoReflect.Descriptor instead.
 func (*Trail) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Trail) GetPacketIds() []byte {
@@ -1851,7 +1917,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1929,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1942,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Step) GetEpochIndex() uint32 {
@@ -2037,7 +2103,7 @@ type SlowLink struct {
 
 func (x *SlowLink) Reset() {
 	*x = SlowLink{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2115,7 @@ func (x *SlowLink) String() string {
 func (*SlowLink) ProtoMessage() {}
 
 func (x *SlowLink) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2128,7 @@ func (x *SlowLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowLink.ProtoReflect.Descriptor instead.
 func (*SlowLink) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SlowLink) GetFromSwitchId() string {
@@ -2090,7 +2156,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xbf\f\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xff\f\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x1d\n" +
@@ -2131,7 +2197,11 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x0fsole_gateway_id\x183 \x01(\tR\rsoleGatewayId\x120\n" +
 	"\x14has_unverified_ports\x18< \x01(\bR\x12hasUnverifiedPorts\x12$\n" +
 	"\x0ewaits_for_loss\x18d \x01(\bR\fwaitsForLoss\x12L\n" +
-	"\x12wildcard_coverages\x18e \x03(\v2\x1d.hoptrace.v1.WildcardCoverageR\x11wildcardCoveragesJ\x04\b\x15\x10\x16\"\xab\x01\n" +
+	"\x12wildcard_coverages\x18e \x03(\v2\x1d.hoptrace.v1.WildcardCoverageR\x11wildcardCoverages\x12>\n" +
+	"\rmargin_pauses\x18\xdc\x01 \x03(\v2\x18.hoptrace.v1.MarginPauseR\fmarginPausesJ\x04\b\x15\x10\x16\"D\n" +
+	"\vMarginPause\x12!\n" +
+	"\forigin_index\x18\x01 \x01(\rR\voriginIndex\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\"\xab\x01\n" +
 	"\x10WildcardCoverage\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12.\n" +
 	"\x13uncounted_switch_id\x18\x02 \x01(\tR\x11uncountedSwitchId\x121\n" +
@@ -2307,7 +2377,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x13fingerprint_awaited\x10\b\x12\x12\n" +
 	"\rclaim_awaited\x10\x82\x01\x12\x18\n" +
 	"\x13compact_mark_unread\x10\x83\x01\x12\x15\n" +
-	"\x10claim_incomplete\x10\x84\x01*\xde\x01\n" +
+	"\x10claim_incomplete\x10\x84\x01*\xee\x01\n" +
 	"\bEndCause\x12\x19\n" +
 	"\x15end_cause_unspecified\x10\x00\x12\x13\n" +
 	"\x0fsample_complete\x10\x01\x12\x0e\n" +
@@ -2319,7 +2389,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\flasting_loss\x10\x06\x12\x15\n" +
 	"\x11path_unobservable\x10\a\x12\x10\n" +
 	"\fawaited_loss\x10\b\x12\x11\n" +
-	"\rwrite_refused\x10\t*>\n" +
+	"\rwrite_refused\x10\t\x12\x0e\n" +
+	"\tlink_loss\x10\xdc\x01*>\n" +
 	"\tDirection\x12\x19\n" +
 	"\x15direction_unspecified\x10\x00\x12\v\n" +
 	"\aforward\x10\x01\x12\t\n" +
@@ -2338,79 +2409,81 @@ func file_hoptrace_v1_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_hoptrace_v1_evidence_proto_goTypes = []any{
 	(CountScope)(0),          // 0: hoptrace.v1.CountScope
 	(MarkCheck)(0),           // 1: hoptrace.v1.MarkCheck
 	(EndCause)(0),            // 2: hoptrace.v1.EndCause
 	(Direction)(0),           // 3: hoptrace.v1.Direction
 	(*Evidence)(nil),         // 4: hoptrace.v1.Evidence
-	(*WildcardCoverage)(nil), // 5: hoptrace.v1.WildcardCoverage
-	(*Destination)(nil),      // 6: hoptrace.v1.Destination
-	(*ReplyCoverage)(nil),    // 7: hoptrace.v1.ReplyCoverage
-	(*CountBalance)(nil),     // 8: hoptrace.v1.CountBalance
-	(*MarkPeriod)(nil),       // 9: hoptrace.v1.MarkPeriod
-	(*Origin)(nil),           // 10: hoptrace.v1.Origin
-	(*Grant)(nil),            // 11: hoptrace.v1.Grant
-	(*HopEvidence)(nil),      // 12: hoptrace.v1.HopEvidence
-	(*EpochEvidence)(nil),    // 13: hoptrace.v1.EpochEvidence
-	(*ClockSample)(nil),      // 14: hoptrace.v1.ClockSample
-	(*Trail)(nil),            // 15: hoptrace.v1.Trail
-	(*Step)(nil),             // 16: hoptrace.v1.Step
-	(*SlowLink)(nil),         // 17: hoptrace.v1.SlowLink
-	(*Event)(nil),            // 18: hoptrace.v1.Event
-	(*NetworkFlow)(nil),      // 19: hoptrace.v1.NetworkFlow
-	(*Interval)(nil),         // 20: hoptrace.v1.Interval
-	(*Range)(nil),            // 21: hoptrace.v1.Range
-	(*Flow)(nil),             // 22: hoptrace.v1.Flow
-	(*PacketFilter)(nil),     // 23: hoptrace.v1.PacketFilter
-	(ArmState)(0),            // 24: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),    // 25: hoptrace.v1.SamplerStatus
-	(*Watermark)(nil),        // 26: hoptrace.v1.Watermark
-	(*Gap)(nil),              // 27: hoptrace.v1.Gap
-	(*CounterReading)(nil),   // 28: hoptrace.v1.CounterReading
+	(*MarginPause)(nil),      // 5: hoptrace.v1.MarginPause
+	(*WildcardCoverage)(nil), // 6: hoptrace.v1.WildcardCoverage
+	(*Destination)(nil),      // 7: hoptrace.v1.Destination
+	(*ReplyCoverage)(nil),    // 8: hoptrace.v1.ReplyCoverage
+	(*CountBalance)(nil),     // 9: hoptrace.v1.CountBalance
+	(*MarkPeriod)(nil),       // 10: hoptrace.v1.MarkPeriod
+	(*Origin)(nil),           // 11: hoptrace.v1.Origin
+	(*Grant)(nil),            // 12: hoptrace.v1.Grant
+	(*HopEvidence)(nil),      // 13: hoptrace.v1.HopEvidence
+	(*EpochEvidence)(nil),    // 14: hoptrace.v1.EpochEvidence
+	(*ClockSample)(nil),      // 15: hoptrace.v1.ClockSample
+	(*Trail)(nil),            // 16: hoptrace.v1.Trail
+	(*Step)(nil),             // 17: hoptrace.v1.Step
+	(*SlowLink)(nil),         // 18: hoptrace.v1.SlowLink
+	(*Event)(nil),            // 19: hoptrace.v1.Event
+	(*NetworkFlow)(nil),      // 20: hoptrace.v1.NetworkFlow
+	(*Interval)(nil),         // 21: hoptrace.v1.Interval
+	(*Range)(nil),            // 22: hoptrace.v1.Range
+	(*Flow)(nil),             // 23: hoptrace.v1.Flow
+	(*PacketFilter)(nil),     // 24: hoptrace.v1.PacketFilter
+	(ArmState)(0),            // 25: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),    // 26: hoptrace.v1.SamplerStatus
+	(*Watermark)(nil),        // 27: hoptrace.v1.Watermark
+	(*Gap)(nil),              // 28: hoptrace.v1.Gap
+	(*CounterReading)(nil),   // 29: hoptrace.v1.CounterReading
 }
 var file_hoptrace_v1_evidence_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.Evidence.end_cause:type_name -> hoptrace.v1.EndCause
-	10, // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
-	11, // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
-	12, // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
-	13, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
-	18, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
-	19, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
-	15, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
-	17, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
-	20, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
-	8,  // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
-	9,  // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
-	7,  // 12: hoptrace.v1.Evidence.reply_coverage:type_name -> hoptrace.v1.ReplyCoverage
-	6,  // 13: hoptrace.v1.Evidence.destinations:type_name -> hoptrace.v1.Destination
-	5,  // 14: hoptrace.v1.Evidence.wildcard_coverages:type_name -> hoptrace.v1.WildcardCoverage
-	3,  // 15: hoptrace.v1.WildcardCoverage.direction:type_name -> hoptrace.v1.Direction
-	3,  // 16: hoptrace.v1.Destination.direction:type_name -> hoptrace.v1.Direction
-	3,  // 17: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
-	0,  // 18: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
-	3,  // 19: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
-	20, // 20: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
-	21, // 21: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
-	3,  // 22: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
-	22, // 23: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
-	23, // 24: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
-	21, // 25: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
-	24, // 26: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
-	25, // 27: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
-	14, // 28: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
-	26, // 29: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
-	27, // 30: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
-	21, // 31: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
-	28, // 32: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
-	16, // 33: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
-	1,  // 34: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	11, // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
+	12, // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
+	13, // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
+	14, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
+	19, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
+	20, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
+	16, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
+	18, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
+	21, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
+	9,  // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
+	10, // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
+	8,  // 12: hoptrace.v1.Evidence.reply_coverage:type_name -> hoptrace.v1.ReplyCoverage
+	7,  // 13: hoptrace.v1.Evidence.destinations:type_name -> hoptrace.v1.Destination
+	6,  // 14: hoptrace.v1.Evidence.wildcard_coverages:type_name -> hoptrace.v1.WildcardCoverage
+	5,  // 15: hoptrace.v1.Evidence.margin_pauses:type_name -> hoptrace.v1.MarginPause
+	3,  // 16: hoptrace.v1.WildcardCoverage.direction:type_name -> hoptrace.v1.Direction
+	3,  // 17: hoptrace.v1.Destination.direction:type_name -> hoptrace.v1.Direction
+	3,  // 18: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
+	0,  // 19: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
+	3,  // 20: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
+	21, // 21: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
+	22, // 22: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
+	3,  // 23: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
+	23, // 24: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
+	24, // 25: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
+	22, // 26: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
+	25, // 27: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
+	26, // 28: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
+	15, // 29: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
+	27, // 30: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
+	28, // 31: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
+	22, // 32: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
+	29, // 33: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
+	17, // 34: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
+	1,  // 35: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_evidence_proto_init() }
@@ -2419,15 +2492,15 @@ func file_hoptrace_v1_evidence_proto_init() {
 		return
 	}
 	file_hoptrace_v1_record_proto_init()
-	file_hoptrace_v1_evidence_proto_msgTypes[8].OneofWrappers = []any{}
 	file_hoptrace_v1_evidence_proto_msgTypes[9].OneofWrappers = []any{}
+	file_hoptrace_v1_evidence_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_evidence_proto_rawDesc), len(file_hoptrace_v1_evidence_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

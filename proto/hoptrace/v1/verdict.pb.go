@@ -865,7 +865,7 @@ func (x *Period) GetEnd() *durationpb.Duration {
 type Interruption struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// hop_restarted, hop_stalled, or hop_unreachable without a period for a gateway that was to send probes.
-	// In sample_restart: hop_restarted, hop_not_armed, or nic_not_found for a migration.
+	// In sample_restart: hop_restarted, hop_not_armed, transit_bound_exceeded, or nic_not_found for a migration.
 	Reason        InconclusiveReason `protobuf:"varint,1,opt,name=reason,proto3,enum=hoptrace.v1.InconclusiveReason" json:"reason,omitempty"`
 	SwitchId      string             `protobuf:"bytes,2,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
 	Period        *Period            `protobuf:"bytes,3,opt,name=period,proto3" json:"period,omitempty"`
