@@ -3,12 +3,12 @@ package controller
 import (
 	"context"
 	"log/slog"
-	"slices"
 
 	"connectrpc.com/connect"
 
 	"github.com/curiocloud/hoptrace/internal/security/auth"
 	"github.com/curiocloud/hoptrace/internal/storage/inventory"
+	"github.com/curiocloud/hoptrace/internal/storage/inventory/table"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -24,9 +24,16 @@ func (c *Controller) UpdateInventory(
 	}
 	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	if slices.ContainsFunc(request.Msg.GetPut().GetSwitches(), func(entry *pb.Switch) bool { return (*c.store.GetAgentAddresses())[entry.GetId()] == "" }) {
+	var addedIDs []string
+	for _, entry := range request.Msg.GetPut().GetSwitches() {
+		if c.store.GetAgentAddress(entry.GetId()) == "" {
+			addedIDs = append(addedIDs, entry.GetId())
+		}
+	}
+	// The store refuses an update with more entries.
+	if len(addedIDs) > 0 && len(addedIDs) <= table.MaxUpdateEntryCount {
 		// followInventory may not have seen the removal yet.
-		if err := c.store.MarkRemovedSwitches(storeContext); err != nil {
+		if err := c.store.MarkRemovedSwitches(storeContext, addedIDs...); err != nil {
 			c.config.Logger.Warn("cannot mark the enrolments of removed switches", "error", err)
 		}
 	}

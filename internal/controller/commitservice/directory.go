@@ -1,31 +1,35 @@
 package commitservice
 
 import (
-	"sync"
+	"cmp"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/curiocloud/hoptrace/internal/storage/store"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// directoryCache holds the store's agent addresses with their hash, which spares a collector that changes its
-// controller a copy of them.
-type directoryCache struct {
-	mutex     sync.Mutex // Guards the fields below.
-	addresses *map[string]string
-	directory *pb.AgentDirectory
+// takeDirectory returns what the collector of c lacks of the directory, or nil. Only the writer calls it, without Service.mutex,
+// because building a whole directory takes tens of milliseconds.
+func (c *session) takeDirectory() *pb.AgentDirectory {
+	request, source := c.directoryRequest.Load(), c.service.config.Store
+	if request == nil {
+		return nil
+	}
+	heldID := cmp.Or(c.sentDirectoryID, request.directoryID)
+	if heldID == source.GetDirectoryID() {
+		return nil
+	}
+	var directory *pb.AgentDirectory
+	if request.acceptsPartial {
+		directory = source.GetDirectoryChanges(heldID)
+	}
+	if directory == nil {
+		directory = source.GetDirectory()
+	}
+	c.sentDirectoryID = directory.GetId()
+	return directory
 }
 
-func (d *directoryCache) getDirectory(source *store.Store) *pb.AgentDirectory {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if addresses := source.GetAgentAddresses(); addresses != d.addresses {
-		d.addresses, d.directory = addresses, &pb.AgentDirectory{Addresses: *addresses}
-		for switchID, address := range *addresses {
-			d.directory.Id += xxhash.Sum64String(switchID + "\x00" + address)
-		}
-		d.directory.Id |= 1
-	}
-	return d.directory
+// directoryRequest is what a collector has said about its directory when it asked for assignments.
+type directoryRequest struct {
+	directoryID    uint64
+	acceptsPartial bool
 }

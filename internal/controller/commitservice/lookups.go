@@ -4,10 +4,10 @@ import (
 	"context"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/storage/store"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -38,18 +38,61 @@ func (c *session) startLookup(tag mark.Tag, readInventory func(ctx context.Conte
 	})
 }
 
-// startNICLookup finds the switches of the origin NICs of the trace with tag.
+// locatedNICs is the answer to a lookup of a trace's NICs in one version of the inventory. It is immutable.
+type locatedNICs struct {
+	version store.InventoryVersion
+	answer  *pb.ControllerMessage
+}
+
+// startNICLookup finds the switches of the origin NICs of the trace with tag. A collector repeats that while a flow is idle,
+// so the last answer is reused until one of the VMs may have changed.
 func (c *session) startNICLookup(tag mark.Tag) {
+	s := c.service
 	c.startLookup(tag, func(ctx context.Context, plan *pb.TracePlan, tenant string) (*pb.ControllerMessage, error) {
-		answer := &pb.ControllerMessage{}
-		for _, origin := range slices.CompactFunc(slices.Clone(plan.GetOrigins()), func(left, right *pb.Origin) bool { return left.GetPort() == right.GetPort() }) {
-			index := strings.LastIndex(origin.GetPort(), "/")
-			if nic, err := c.service.config.Store.GetNIC(ctx, origin.GetPort()[:max(0, index)], origin.GetPort()[index+1:], tenant); err == nil {
-				answer.NicLocations = append(answer.NicLocations, &pb.NICLocation{Tag: uint64(tag), SwitchId: nic.GetSwitchId(), Port: origin.GetPort()})
+		current, err := s.config.Store.ReadRecentInventory(ctx)
+		if err != nil {
+			return nil, err
+		}
+		origins := slices.CompactFunc(slices.Clone(plan.GetOrigins()), func(left, right *pb.Origin) bool { return left.GetPort() == right.GetPort() })
+		if last := s.getLocatedNICs(tag); last != nil && !slices.ContainsFunc(origins, func(origin *pb.Origin) bool {
+			return current.MayHaveChangedPort(origin.GetPort(), last.version)
+		}) {
+			return last.answer, nil
+		}
+		current.RestrictToTenants([]string{tenant})
+		located := &locatedNICs{current.Version(), &pb.ControllerMessage{}}
+		for _, origin := range origins {
+			nic, err := current.FindPortNIC(ctx, origin.GetPort())
+			if err != nil {
+				return nil, err
+			}
+			if nic != nil {
+				located.answer.NicLocations = append(located.answer.NicLocations, &pb.NICLocation{Tag: uint64(tag), SwitchId: nic.GetSwitchId(), Port: origin.GetPort()})
 			}
 		}
-		return answer, ctx.Err()
+		// A NIC that its network hides can appear without a change of its VM.
+		if len(located.answer.GetNicLocations()) == len(origins) {
+			s.setLocatedNICs(tag, located)
+		}
+		return located.answer, nil
 	})
+}
+
+func (s *Service) getLocatedNICs(tag mark.Tag) *locatedNICs {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if trace := s.traces[tag]; trace != nil {
+		return trace.locatedNICs
+	}
+	return nil
+}
+
+func (s *Service) setLocatedNICs(tag mark.Tag, located *locatedNICs) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if trace := s.traces[tag]; trace != nil {
+		trace.locatedNICs = located
+	}
 }
 
 // startOwnerLookup sets the owners of lookup, and returns it to the collector.

@@ -52,7 +52,8 @@ func (c *session) subscribe(request *pb.AssignmentRequest) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	c.subscription, c.directoryID = ownership.NewSubscription(c.name, s.liveNames, request), request.GetDirectoryId()
+	c.subscription = ownership.NewSubscription(c.name, s.liveNames, request)
+	c.directoryRequest.Store(&directoryRequest{request.GetDirectoryId(), request.GetAcceptsPartialDirectory()})
 	c.getMessageLocked().Outages = s.refreshOutagesLocked()
 	s.noteAllTracesLocked(c)
 	return nil

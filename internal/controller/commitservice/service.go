@@ -53,7 +53,6 @@ type Service struct {
 	metrics     *metrics
 	clockOrigin time.Time
 	runID       uint64
-	directories directoryCache
 	// ctx ends with Run, which then waits for sessionGroup.
 	ctx          context.Context
 	cancel       context.CancelFunc
@@ -87,6 +86,8 @@ type Service struct {
 type activeTrace struct {
 	ownership.Trace
 	stored *store.ActiveTrace
+	// locatedNICs is nil until a collector has looked them up.
+	locatedNICs *locatedNICs
 }
 
 // New returns a Service that does nothing until Run.

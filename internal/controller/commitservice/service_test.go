@@ -67,7 +67,7 @@ func (c *testController) createTrace(age time.Duration) *pb.TracePlan {
 	testrequire.NoError(c.t, err)
 	plan := &pb.TracePlan{
 		SubmitTime: timestamppb.New(now.Add(-age)), PacketCap: 300, Deadline: durationpb.New(time.Minute), TransitBound: durationpb.New(time.Second),
-		Origins: []*pb.Origin{{Direction: pb.Direction_forward, SwitchId: "host-1"}},
+		Origins: []*pb.Origin{{Direction: pb.Direction_forward, SwitchId: "host-1", Port: "vm-1/eth0"}},
 	}
 	_, _, err = c.store.CreateTrace(c.t.Context(), reserved, store.NewTrace{Request: &pb.TraceRequest{}, Tenant: "tenant-1", Plan: plan})
 	testrequire.NoError(c.t, err)
@@ -94,6 +94,8 @@ type testCollector struct {
 	refusals        []*pb.Refusal
 	outages         *pb.OutageList
 	removalCount    int
+	directories     []*pb.AgentDirectory
+	nicLocations    []*pb.NICLocation
 }
 
 func (c *testController) connectCollector(name string, request *pb.AssignmentRequest) *testCollector {
@@ -123,6 +125,10 @@ func (c *testCollector) receiveMessages() {
 			delete(c.assignments, removal.GetTag())
 		}
 		c.refusals, c.outages = append(c.refusals, message.GetRefusals()...), cmp.Or(message.GetOutages(), c.outages)
+		if directory := message.GetDirectory(); directory != nil {
+			c.directories = append(c.directories, directory)
+		}
+		c.nicLocations = append(c.nicLocations, message.GetNicLocations()...)
 		c.removalCount += len(message.GetRemovals())
 		c.assignmentCount += len(message.GetAssignments())
 		c.mutex.Unlock()

@@ -53,13 +53,15 @@ type session struct {
 	// budget is shared by the sessions of one collector. This one has taken heldBytes of it.
 	budget    *semaphore.Weighted
 	heldBytes atomic.Int64
+	// directoryRequest is set with subscription. sentDirectoryID belongs to the writer, and is 0 until that has sent a directory.
+	directoryRequest atomic.Pointer[directoryRequest]
+	sentDirectoryID  uint64
 
 	// Service.mutex guards the fields below.
 	status          *pb.CollectorStatus
 	unansweredCount int
 	// subscription is nil unless the collector takes its assignments from this session.
 	subscription *ownership.Subscription
-	directoryID  uint64
 	// message, unless it is nil, waits for the writer.
 	message *pb.ControllerMessage
 }
@@ -181,6 +183,7 @@ func (c *session) writeMessages(connection net.Conn) error {
 		if message == nil {
 			continue
 		}
+		message.Directory = c.takeDirectory()
 		if err := c.service.signGrants(message, plans); err != nil {
 			return err
 		}
@@ -197,7 +200,6 @@ func (c *session) writeMessages(connection net.Conn) error {
 // takeMessage returns nil if there is nothing to send. plans are those of the message's assignments.
 func (c *session) takeMessage() (_ *pb.ControllerMessage, plans []*pb.TracePlan) {
 	s := c.service
-	directory := s.directories.getDirectory(s.config.Store)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if c.message == nil && (c.subscription == nil || !c.subscription.HasChanges()) {
@@ -207,9 +209,6 @@ func (c *session) takeMessage() (_ *pb.ControllerMessage, plans []*pb.TracePlan)
 	c.message, message.SendTime = nil, int64(s.now())
 	if c.subscription == nil {
 		return message, nil
-	}
-	if directory.GetId() != c.directoryID {
-		message.Directory, c.directoryID = directory, directory.GetId()
 	}
 	if c.subscription.TakeChanges(message, maxAssignmentBytes, s.getTraceLocked); c.subscription.HasChanges() {
 		c.wakeWriter()

@@ -20,7 +20,7 @@ const (
 
 // ListRevocations implements EnrolmentService. It needs no quorum.
 func (s *Service) ListRevocations(_ context.Context, request *connect.Request[pb.ListRevocationsRequest]) (*connect.Response[pb.ListRevocationsResponse], error) {
-	keyHashes, switchCount := s.config.Enroller.ListRevokedKeys(), len(*s.config.Store.GetAgentAddresses())
+	keyHashes, switchCount := s.config.Enroller.ListRevokedKeys(), s.config.Store.CountSwitches()
 	response := &pb.ListRevocationsResponse{
 		ListHash: pki.HashRevokedKeys(keyHashes), PollInterval: durationpb.New(max(minPollInterval, time.Duration(switchCount)*pollIntervalPerSwitch)),
 	}

@@ -206,7 +206,7 @@ func (s *Service) storeApplicant(ctx context.Context, applicant *pki.Applicant) 
 		if s.config.RequiresJoinAfterRestore && !applicant.Expiry.IsZero() && needsJoin(enrolment, restoreID) {
 			return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("switch %q has not joined since the restore; it needs a new join token", applicant.SwitchID))
 		}
-		if err := applyAgentAddress(enrolment, applicant, (*s.config.Store.GetAgentAddresses())[applicant.SwitchID]); err != nil {
+		if err := applyAgentAddress(enrolment, applicant, s.config.Store.GetAgentAddress(applicant.SwitchID)); err != nil {
 			return err
 		}
 		isRenewalDeferred = deferRenewal(enrolment, applicant, restoreID, 2*pki.GetCheckInInterval(s.config.Enroller.GetValidity()), time.Now())

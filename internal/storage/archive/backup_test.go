@@ -44,7 +44,7 @@ func TestRestoreKeepsVerdictsAndNeverReusesTagsOrGrants(t *testing.T) {
 	for range 2 {
 		restored := restoreIntoNewCluster(t, backup)
 		restored.waitForActiveTrace(running)
-		if addresses := *restored.store.GetAgentAddresses(); addresses["host-1"] == "" {
+		if addresses := restored.store.GetDirectory().GetAddresses(); addresses["host-1"] == "" {
 			t.Errorf("agent addresses = %v while a restored trace is active, expected that of host-1", addresses)
 		}
 		restored.checkTraces(archived)
@@ -192,7 +192,7 @@ func TestRunningControllersFollowRestore(t *testing.T) {
 	waitForTrace(survivor.createTrace(), "a new trace is seen", func(trace *store.ActiveTrace) bool { return trace != nil })
 	survivor.checkTraces(archived)
 	s.waitUntil("the switch has its restored address", func() bool {
-		address := (*survivor.store.GetAgentAddresses())["host-1"]
+		address := survivor.store.GetAgentAddress("host-1")
 		return address == "127.0.0.1:7000"
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -18,26 +19,40 @@ import (
 // maxCachedBytes bounds the cached buckets of VMs and addresses. Those of 100,000 VMs fit.
 const maxCachedBytes = 12 << 20
 
-// bucketCache has the decompressed buckets of one version of the inventory, as far as they were read. Those of switches and
+// bucketCache has the decompressed buckets as far as they were read, each of the latest version that was. Those of switches and
 // networks stay: every submission needs one of each, and a fleet's take a few megabytes.
 type bucketCache struct {
-	writeID     uint64
-	buckets     [table.BucketCount]atomic.Pointer[[]byte]
-	cachedBytes atomic.Int64
+	buckets [table.BucketCount]atomic.Pointer[cachedBucket]
 
-	tenantIndexSlot chan struct{} // Guards tenantIndex.
-	tenantIndex     table.TenantIndex
+	mutex sync.Mutex // Guards the fields below, and the writes of buckets.
+	// evictionOrder has the cached buckets of VMs and addresses, the earliest first. They take cachedBytes.
+	evictionOrder []table.BucketID
+	cachedBytes   int
 }
 
-func (c *bucketCache) addBucket(id table.BucketID, bucket []byte) {
-	if id >= table.TopologyBucketCount && c.cachedBytes.Add(int64(cap(bucket))) > maxCachedBytes {
-		c.cachedBytes.Store(0)
-		for index := table.TopologyBucketCount; index < table.BucketCount; index++ {
-			c.buckets[index].Store(nil)
-		}
+type cachedBucket struct {
+	content []byte
+	version InventoryVersion
+}
+
+func (c *bucketCache) addBucket(id table.BucketID, added *cachedBucket) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	replaced := c.buckets[id].Load()
+	if replaced != nil && replaced.version >= added.version {
 		return
 	}
-	c.buckets[id].Store(&bucket)
+	if c.buckets[id].Store(added); id < table.TopologyBucketCount {
+		return
+	}
+	if replaced == nil {
+		c.evictionOrder = append(c.evictionOrder, id)
+	} else {
+		c.cachedBytes -= cap(replaced.content)
+	}
+	for c.cachedBytes += cap(added.content); c.cachedBytes > maxCachedBytes; c.evictionOrder = c.evictionOrder[1:] {
+		c.cachedBytes -= cap(c.buckets[c.evictionOrder[0]].Swap(nil).content)
+	}
 }
 
 // bucketSource reads the buckets of one generation at one revision.
@@ -45,7 +60,7 @@ type bucketSource struct {
 	store      *Store
 	generation uint64
 	revision   int64
-	cache      *bucketCache
+	version    InventoryVersion
 }
 
 // ReadBuckets implements table.BucketSource.
@@ -53,8 +68,8 @@ func (b *bucketSource) ReadBuckets(ctx context.Context, ids ...table.BucketID) (
 	buckets := make([][]byte, len(ids))
 	var uncachedIndexes []int
 	for index, id := range ids {
-		if cached := b.cache.buckets[id].Load(); cached != nil {
-			buckets[index] = *cached
+		if cached := b.store.buckets.buckets[id].Load(); cached != nil && b.store.history.isUnchanged(id, cached.version, b.version) {
+			buckets[index] = cached.content
 		} else {
 			uncachedIndexes = append(uncachedIndexes, index)
 		}
@@ -74,27 +89,10 @@ func (b *bucketSource) ReadBuckets(ctx context.Context, ids ...table.BucketID) (
 				return nil, err
 			}
 			buckets[index] = bucket
-			b.cache.addBucket(ids[index], bucket)
+			b.store.buckets.addBucket(ids[index], &cachedBucket{bucket, b.version})
 		}
 	}
 	return buckets, nil
-}
-
-// GetTenantIndex implements table.BucketSource.
-func (b *bucketSource) GetTenantIndex(ctx context.Context) (table.TenantIndex, error) {
-	release, err := kv.AcquireSlot(ctx, b.cache.tenantIndexSlot)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	if b.cache.tenantIndex == nil {
-		index, err := table.BuildTenantIndex(ctx, b)
-		if err != nil {
-			return nil, fmt.Errorf("read the networks: %w", err)
-		}
-		b.cache.tenantIndex = index
-	}
-	return b.cache.tenantIndex, nil
 }
 
 // ScanBuckets implements table.BucketSource.

@@ -79,26 +79,41 @@ func (s *Store) ReadRestoreID(ctx context.Context) (uint64, error) {
 	return space.GetBase(), nil
 }
 
-// MarkRemovedSwitches sets was_removed in the enrolment of each switch that is not in the inventory.
-func (s *Store) MarkRemovedSwitches(ctx context.Context) error {
-	if err := s.loadSwitches(ctx); err != nil {
-		return err
-	}
+// MarkRemovedSwitches sets was_removed in the enrolment of each switch that is not in the inventory. With switchIDs it
+// reads only their enrolments.
+func (s *Store) MarkRemovedSwitches(ctx context.Context, switchIDs ...string) error {
 	current, err := s.ReadInventory(ctx)
+	if err == nil {
+		err = current.refreshSwitches(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	return s.ScanRange(ctx, layout.NewPrefixRange(layout.EnrolmentPrefix), current.source.revision, func(entry *mvccpb.KeyValue) error {
-		switchID, stored := string(entry.Key[len(layout.EnrolmentPrefix):]), &pb.Enrolment{}
-		if _, isListed := (*s.GetAgentAddresses())[switchID]; isListed {
-			return nil
-		}
-		if err := layout.DecodeMessage(entry.Value, stored); err != nil || stored.GetWasRemoved() {
+	keyRanges := []layout.KeyRange{layout.NewPrefixRange(layout.EnrolmentPrefix)}
+	if len(switchIDs) > 0 {
+		keyRanges = nil
+	}
+	for _, switchID := range switchIDs {
+		keyRanges = append(keyRanges, layout.KeyRange{Start: layout.EnrolmentPrefix + switchID, End: layout.EnrolmentPrefix + switchID + "\x00"})
+	}
+	for _, keys := range keyRanges {
+		if err := s.ScanRange(ctx, keys, current.source.revision, func(entry *mvccpb.KeyValue) error { return s.markIfRemoved(ctx, entry) }); err != nil {
 			return err
 		}
-		return s.UpdateEnrolment(ctx, switchID, func(enrolment *pb.Enrolment) error {
-			enrolment.WasRemoved = true
-			return nil
-		})
+	}
+	return nil
+}
+
+func (s *Store) markIfRemoved(ctx context.Context, entry *mvccpb.KeyValue) error {
+	switchID, stored := string(entry.Key[len(layout.EnrolmentPrefix):]), &pb.Enrolment{}
+	if s.GetAgentAddress(switchID) != "" {
+		return nil
+	}
+	if err := layout.DecodeMessage(entry.Value, stored); err != nil || stored.GetWasRemoved() {
+		return err
+	}
+	return s.UpdateEnrolment(ctx, switchID, func(enrolment *pb.Enrolment) error {
+		enrolment.WasRemoved = true
+		return nil
 	})
 }

@@ -1,12 +1,8 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -15,7 +11,6 @@ import (
 	"github.com/curiocloud/hoptrace/internal/storage/inventory/table"
 	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
 	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
-	"github.com/curiocloud/hoptrace/internal/util/contexttime"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -36,7 +31,7 @@ func (s *Store) ReadInventory(ctx context.Context) (*Inventory, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.openInventory(head), nil
+	return s.openInventory(ctx, head)
 }
 
 // ReadRecentInventory skips the quorum round of ReadInventory while the endpoint is known to have a quorum. The result
@@ -54,7 +49,7 @@ func (s *Store) ReadRecentInventory(ctx context.Context) (*Inventory, error) {
 		head.changeCount, head.readTime = changeCount, time.Now()
 		s.recentHead.Store(head)
 	}
-	return s.openInventory(head), nil
+	return s.openInventory(ctx, head)
 }
 
 // maxRecentHeadAge bounds the reuse of a head, whose revision must not have been compacted.
@@ -74,24 +69,37 @@ func (s *Store) readHead(ctx context.Context, options ...clientv3.OpOption) (*in
 	if err != nil {
 		return nil, fmt.Errorf("read the inventory: %w", err)
 	}
-	entry := kv.GetKeyValue(response.Responses[0])
-	head := &inventoryHead{stored: &pb.StoredInventory{}, modRevision: entry.GetModRevision(), revision: response.Header.Revision}
+	return decodeHead(kv.GetKeyValue(response.Responses[0]), response.Header.Revision)
+}
+
+// decodeHead takes the entry of layout.InventoryKey at revision, which is nil before the first import or update.
+func decodeHead(entry *mvccpb.KeyValue, revision int64) (*inventoryHead, error) {
+	head := &inventoryHead{stored: &pb.StoredInventory{}, modRevision: entry.GetModRevision(), revision: revision}
 	return head, layout.DecodeMessage(entry.GetValue(), head.stored)
 }
 
-func (s *Store) openInventory(head *inventoryHead) *Inventory {
-	stored, cache := head.stored, s.buckets.Load()
-	if cache == nil || cache.writeID != stored.GetWriteId() {
-		cache = &bucketCache{writeID: stored.GetWriteId(), tenantIndexSlot: make(chan struct{}, 1)}
-		s.buckets.Store(cache)
+// openInventory returns the inventory of head, or the current one if head is too old to be in the history.
+func (s *Store) openInventory(ctx context.Context, head *inventoryHead) (*Inventory, error) {
+	head, version, err := s.history.findVersion(ctx, s, head)
+	if err != nil {
+		return nil, err
 	}
-	source := &bucketSource{store: s, generation: stored.GetGeneration(), revision: head.revision, cache: cache}
+	stored := head.stored
+	source := &bucketSource{store: s, generation: stored.GetGeneration(), revision: head.revision, version: version}
 	return &Inventory{
 		View: table.NewView(source), source: source, head: stored, headModRevision: head.modRevision,
 		Counts: table.Counts{
 			SwitchCount: stored.GetSwitchCount(), NetworkCount: stored.GetNetworkCount(), VMCount: stored.GetVmCount(), NICCount: stored.GetNicCount(),
 		},
-	}
+	}, nil
+}
+
+// Version returns the version of i.
+func (i *Inventory) Version() InventoryVersion { return i.source.version }
+
+// MayHaveChangedPort is false only if the NIC with portName is the same in i as in the version since.
+func (i *Inventory) MayHaveChangedPort(portName string, since InventoryVersion) bool {
+	return !i.source.store.history.isUnchanged(table.LocateVM(table.GetPortVM(portName)), i.Version(), since)
 }
 
 // PinRevision is kv.DB.PinRevision for a long read of i.
@@ -106,87 +114,11 @@ func (s *Store) GetNIC(ctx context.Context, vm, nic string, tenants ...string) (
 		return nil, err
 	}
 	current.RestrictToTenants(tenants)
-	nics, err := current.ListNICs(ctx, vm)
-	if err != nil {
-		return nil, err
+	entry, err := current.FindPortNIC(ctx, vm+"/"+nic)
+	if entry == nil && err == nil {
+		return nil, fmt.Errorf("nic %q of vm %q: %w", nic, vm, ErrNotFound)
 	}
-	for _, entry := range nics {
-		if entry.GetName() == nic {
-			return entry, nil
-		}
-	}
-	return nil, fmt.Errorf("nic %q of vm %q: %w", nic, vm, ErrNotFound)
-}
-
-// UpdateInventory removes and then puts entries, atomically. Invalid entries give a table.EntryError, and an inventory that differs
-// from expectedNICs gives table.ErrNICChanged.
-func (s *Store) UpdateInventory(ctx context.Context, put, remove *pb.InventoryEntries, expectedNICs ...*pb.NIC) error {
-	release, err := kv.AcquireSlot(ctx, s.updateSlot)
-	if err != nil {
-		return err
-	}
-	defer release()
-	for {
-		current, err := s.ReadInventory(ctx)
-		if err != nil {
-			return err
-		}
-		if err := current.CheckNICs(ctx, expectedNICs); err != nil {
-			return err
-		}
-		change, err := current.ApplyUpdate(ctx, put, remove)
-		if err != nil {
-			return err
-		}
-		if applied, err := s.commitChange(ctx, current, change); applied || err != nil {
-			return err
-		}
-	}
-}
-
-// commitChange reports false if another import or update came after current.
-func (s *Store) commitChange(ctx context.Context, current *Inventory, change table.Change) (applied bool, err error) {
-	defer s.inventoryChangeCount.Add(1)
-	var values []layout.KeyValue
-	head := current.head
-	if current.headModRevision == 0 {
-		head.Generation = rand.Uint64()
-		values = append(values, layout.KeyValue{Key: layout.FormatGenerationKey(head.Generation), Value: generationComplete})
-	}
-	head.WriteId = rand.Uint64()
-	addCounts(head, change.Counts)
-	for id, bucket := range change.Buckets {
-		if id < table.SwitchBucketCount {
-			head.SwitchesId = head.WriteId
-		}
-		values = append(values, layout.KeyValue{Key: layout.FormatBucketKey(head.Generation, id), Value: string(layout.Compress(bucket))})
-	}
-	encodedHead := layout.EncodeMessage(head)
-	operations, byteCount := kv.NewPuts(append(values, layout.KeyValue{Key: layout.InventoryKey, Value: encodedHead}))
-	if byteCount > kv.MaxWriteBytes || len(operations) > kv.MaxNestedOperationCount*kv.MaxNestedOperationCount {
-		return false, table.NewEntryError(fmt.Errorf("the update rewrites %d buckets with %d bytes, which is too much for one write; send fewer entries",
-			len(change.Buckets), byteCount))
-	}
-	response, err := s.WriteIf(ctx, kv.InteractiveWrite,
-		[]clientv3.Cmp{kv.CompareUnchanged(layout.InventoryKey, current.headModRevision)}, operations, clientv3.OpGet(layout.InventoryKey))
-	if err != nil {
-		return false, fmt.Errorf("update the inventory: %w", err)
-	}
-	if response.GetSucceeded() {
-		return true, nil
-	}
-	// Another copy of this request may have been applied first, and other changes after it, which a repeat would undo.
-	for version := kv.GetKeyValue(response.Responses[0]); version.GetModRevision() > current.headModRevision; {
-		if string(version.Value) == encodedHead {
-			return true, nil
-		}
-		earlier, err := s.Read(ctx, clientv3.OpGet(layout.InventoryKey, kv.AtRevision(version.ModRevision-1)...))
-		if err != nil {
-			return false, fmt.Errorf("update the inventory: %w", err)
-		}
-		version = kv.GetKeyValue(earlier.Responses[0])
-	}
-	return false, nil
+	return entry, err
 }
 
 func addCounts(head *pb.StoredInventory, counts table.Counts) {
@@ -194,91 +126,4 @@ func addCounts(head *pb.StoredInventory, counts table.Counts) {
 	head.NetworkCount += counts.NetworkCount
 	head.VmCount += counts.VMCount
 	head.NicCount += counts.NICCount
-}
-
-// switchDirectory holds every switch's agent address, and the members of each failover group.
-type switchDirectory struct {
-	// loadMutex is held during a load, so that an earlier one cannot replace a later one.
-	loadMutex sync.Mutex
-	addresses atomic.Pointer[map[string]string]
-	// failoverGroups is stored before switchesID.
-	failoverGroups atomic.Pointer[map[string][]string]
-	switchesID     atomic.Uint64
-	entries        atomic.Pointer[[]*pb.Switch]
-}
-
-// ListSwitches returns every switch from memory. It may lag a change by some milliseconds. The caller must not modify them.
-func (s *Store) ListSwitches() []*pb.Switch {
-	return *cmp.Or(s.switches.entries.Load(), new([]*pb.Switch))
-}
-
-// ListFailoverGroup returns the IDs of the switches whose failover_group is name, in the version of i or in a later one.
-// The caller must not modify them.
-func (i *Inventory) ListFailoverGroup(ctx context.Context, name string) ([]string, error) {
-	s := i.source.store
-	if s.switches.switchesID.Load() != i.head.GetSwitchesId() {
-		if err := s.loadSwitches(ctx); err != nil {
-			return nil, err
-		}
-	}
-	if groups := s.switches.failoverGroups.Load(); groups != nil {
-		return (*groups)[name], nil
-	}
-	return nil, nil
-}
-
-// GetAgentAddresses returns the host:port of every switch's agent from memory. It may lag
-// a change by some milliseconds. The pointer changes with the content, which the caller must not modify.
-func (s *Store) GetAgentAddresses() *map[string]string {
-	return cmp.Or(s.switches.addresses.Load(), &noAddresses)
-}
-
-var noAddresses map[string]string
-
-func (s *Store) followSwitches(ctx context.Context) {
-	reload := func() {
-		for err := s.loadSwitches(ctx); err != nil && contexttime.Sleep(ctx, kv.SlowHedgeDelay); err = s.loadSwitches(ctx) {
-			s.logger.Warn("could not load the switches", "error", err)
-		}
-	}
-	// Follow returns only when the store is closed.
-	_ = s.Follow(ctx, kv.Follower{
-		Keys: layout.KeyRange{Start: layout.InventoryKey, End: layout.InventoryKey + "\x00"},
-		Replace: func([]*mvccpb.KeyValue) {
-			s.inventoryChangeCount.Add(1)
-			reload()
-		},
-		Apply: func(event *clientv3.Event) {
-			s.inventoryChangeCount.Add(1)
-			var head pb.StoredInventory
-			if layout.DecodeMessage(event.Kv.Value, &head) != nil || head.GetSwitchesId() != s.switches.switchesID.Load() {
-				reload()
-			}
-		},
-	})
-}
-
-func (s *Store) loadSwitches(ctx context.Context) error {
-	s.switches.loadMutex.Lock()
-	defer s.switches.loadMutex.Unlock()
-	current, err := s.ReadInventory(ctx)
-	if err != nil || current.head.GetSwitchesId() == s.switches.switchesID.Load() {
-		return err
-	}
-	switches, err := current.ListSwitches(ctx)
-	if err != nil {
-		return err
-	}
-	addresses, failoverGroups := make(map[string]string, len(switches)), map[string][]string{}
-	for _, member := range switches {
-		addresses[member.GetId()] = member.GetAgentAddress()
-		if name := member.GetFailoverGroup(); name != "" {
-			failoverGroups[name] = append(failoverGroups[name], member.GetId())
-		}
-	}
-	s.switches.failoverGroups.Store(&failoverGroups)
-	s.switches.entries.Store(&switches)
-	s.switches.addresses.Store(&addresses)
-	s.switches.switchesID.Store(current.head.GetSwitchesId())
-	return nil
 }

@@ -16,7 +16,7 @@ import (
 func waitForAgentAddress(t *testing.T, s *store.Store, expectedAddress string) {
 	t.Helper()
 	storetest.WaitUntil(t, "host-1 has the address "+expectedAddress, func() bool {
-		address := (*s.GetAgentAddresses())["host-1"]
+		address := s.GetAgentAddress("host-1")
 		return address == expectedAddress
 	})
 }
@@ -42,7 +42,7 @@ func TestImportReplacesInventory(t *testing.T) {
 	if nics, err := earlier.ListNICs(t.Context(), "vm-1"); len(nics) != 1 {
 		t.Errorf("a reader from before the import got NICs %v and error %v, expected 1 NIC", nics, err)
 	}
-	if address := (*storetest.Open(t, client).GetAgentAddresses())["host-1"]; address != "127.0.0.1:7001" {
+	if address := storetest.Open(t, client).GetAgentAddress("host-1"); address != "127.0.0.1:7001" {
 		t.Errorf("address right after Open = %q, expected 127.0.0.1:7001", address)
 	}
 }

@@ -17,6 +17,3 @@ func (s *Store) ListRunningTraces(ctx context.Context) (map[mark.Tag]*ActiveTrac
 		}
 	})
 }
-
-// CountInventoryChanges returns a number that grows with each change of the inventory.
-func (s *Store) CountInventoryChanges() int64 { return s.inventoryChangeCount.Load() }

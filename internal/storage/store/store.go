@@ -13,8 +13,10 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/curiocloud/hoptrace/internal/storage/inventory/table"
 	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
 	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // Errors that callers handle.
@@ -43,13 +45,14 @@ type Store struct {
 	barrier  barrier
 	tags     tagAllocator
 	switches switchDirectory
-	buckets  atomic.Pointer[bucketCache]
+	history  inventoryHistory
+	buckets  bucketCache
+	tenants  tenantIndex
+	updates  updateQueue
 	// recentHead is valid until inventoryChangeCount grows, as it does with each change that s makes or sees.
 	recentHead           atomic.Pointer[inventoryHead]
 	inventoryChangeCount atomic.Int64
-	// updateSlot admits one inventory update at a time, because concurrent ones would conflict.
-	updateSlot chan struct{}
-	space      spaceAccount
+	space                spaceAccount
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -64,18 +67,22 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store
 	background, cancel := context.WithCancel(context.Background())
 	s := &Store{
 		DB: db, logger: cmp.Or(options.Logger, slog.Default()), cancel: cancel,
-		updateSlot: make(chan struct{}, 1), space: spaceAccount{claims: map[mark.Tag]*SpaceRequest{}},
+		space: spaceAccount{claims: map[mark.Tag]*SpaceRequest{}},
 	}
 	s.tags.slot, s.tags.prefetchRequests, s.barrier.requested = make(chan struct{}, 1), make(chan mark.Tag, 1), make(chan struct{}, 1)
 	s.batcher.store, s.batcher.changed = s, make(chan struct{}, 1)
 	s.replica.store, s.replica.progressRequests, s.replica.changed = s, make(chan struct{}, 1), make(chan struct{})
+	s.history.extensionSlot, s.updates.added = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.tenants.mirror, s.tenants.index = newBucketMirror(table.SwitchBucketCount, table.TopologyBucketCount), table.TenantIndex{}
+	s.switches.mirror, s.switches.entries, s.switches.failoverGroups = newBucketMirror(0, table.SwitchBucketCount), map[string]*pb.Switch{}, map[string][]string{}
 	if err := s.loadSwitches(ctx); err != nil && !errors.Is(err, ErrRestoreIncomplete) {
 		s.Close()
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
 	s.refreshUsage(ctx)
 	for _, run := range []func(context.Context){
-		s.followSwitches, s.replica.run, s.batcher.run, s.runBarrier, s.runCheckpoints, s.runTagPrefetches, s.runUsageReadings, s.addMissingChecksums,
+		s.followInventory, s.runInventoryWrites,
+		s.replica.run, s.batcher.run, s.runBarrier, s.runCheckpoints, s.runTagPrefetches, s.runUsageReadings, s.addMissingChecksums,
 	} {
 		s.goroutines.Go(func() { run(background) })
 	}

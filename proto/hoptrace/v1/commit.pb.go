@@ -166,11 +166,12 @@ func (x *CollectorReport) GetOwnerLookups() []*OwnerLookup {
 
 // AssignmentRequest says what the collector holds. The controller sends the difference, and then every change.
 type AssignmentRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Traces        []*HeldTrace           `protobuf:"bytes,1,rep,name=traces,proto3" json:"traces,omitempty"`
-	DirectoryId   uint64                 `protobuf:"fixed64,2,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	Traces                  []*HeldTrace           `protobuf:"bytes,1,rep,name=traces,proto3" json:"traces,omitempty"`
+	DirectoryId             uint64                 `protobuf:"fixed64,2,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	AcceptsPartialDirectory bool                   `protobuf:"varint,180,opt,name=accepts_partial_directory,json=acceptsPartialDirectory,proto3" json:"accepts_partial_directory,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *AssignmentRequest) Reset() {
@@ -215,6 +216,13 @@ func (x *AssignmentRequest) GetDirectoryId() uint64 {
 		return x.DirectoryId
 	}
 	return 0
+}
+
+func (x *AssignmentRequest) GetAcceptsPartialDirectory() bool {
+	if x != nil {
+		return x.AcceptsPartialDirectory
+	}
+	return false
 }
 
 type HeldTrace struct {
@@ -920,10 +928,15 @@ func (x *PortAddress) GetOwner() AddressOwner {
 type AgentDirectory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A hash of the content. It is not 0.
-	Id            uint64            `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Addresses     map[string]string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id        uint64            `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Addresses map[string]string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The zone of each switch of addresses that has one.
+	Zones map[string]string `protobuf:"bytes,180,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The message has only the switches that have changed since the directory that the collector holds. id is that of the result.
+	IsPartial        bool     `protobuf:"varint,181,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	RemovedSwitchIds []string `protobuf:"bytes,182,rep,name=removed_switch_ids,json=removedSwitchIds,proto3" json:"removed_switch_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AgentDirectory) Reset() {
@@ -966,6 +979,27 @@ func (x *AgentDirectory) GetId() uint64 {
 func (x *AgentDirectory) GetAddresses() map[string]string {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *AgentDirectory) GetZones() map[string]string {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *AgentDirectory) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
+func (x *AgentDirectory) GetRemovedSwitchIds() []string {
+	if x != nil {
+		return x.RemovedSwitchIds
 	}
 	return nil
 }
@@ -1389,10 +1423,11 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\acommits\x18\x03 \x03(\v2\x13.hoptrace.v1.CommitR\acommits\x12&\n" +
 	"\x0fnic_lookup_tags\x18\x04 \x03(\x06R\rnicLookupTags\x125\n" +
 	"\bswitches\x18\x05 \x01(\v2\x19.hoptrace.v1.SwitchReportR\bswitches\x12=\n" +
-	"\rowner_lookups\x18< \x03(\v2\x18.hoptrace.v1.OwnerLookupR\fownerLookupsJ\x04\b\x14\x10\x15J\x04\b\x16\x10\x17\"f\n" +
+	"\rowner_lookups\x18< \x03(\v2\x18.hoptrace.v1.OwnerLookupR\fownerLookupsJ\x04\b\x14\x10\x15J\x04\b\x16\x10\x17\"\xa3\x01\n" +
 	"\x11AssignmentRequest\x12.\n" +
 	"\x06traces\x18\x01 \x03(\v2\x16.hoptrace.v1.HeldTraceR\x06traces\x12!\n" +
-	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\"R\n" +
+	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x12;\n" +
+	"\x19accepts_partial_directory\x18\xb4\x01 \x01(\bR\x17acceptsPartialDirectory\"R\n" +
 	"\tHeldTrace\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x19\n" +
@@ -1448,11 +1483,19 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\vPortAddress\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12/\n" +
-	"\x05owner\x18\x03 \x01(\x0e2\x19.hoptrace.v1.AddressOwnerR\x05owner\"\xa8\x01\n" +
+	"\x05owner\x18\x03 \x01(\x0e2\x19.hoptrace.v1.AddressOwnerR\x05owner\"\xf0\x02\n" +
 	"\x0eAgentDirectory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12H\n" +
-	"\taddresses\x18\x02 \x03(\v2*.hoptrace.v1.AgentDirectory.AddressesEntryR\taddresses\x1a<\n" +
+	"\taddresses\x18\x02 \x03(\v2*.hoptrace.v1.AgentDirectory.AddressesEntryR\taddresses\x12=\n" +
+	"\x05zones\x18\xb4\x01 \x03(\v2&.hoptrace.v1.AgentDirectory.ZonesEntryR\x05zones\x12\x1e\n" +
+	"\n" +
+	"is_partial\x18\xb5\x01 \x01(\bR\tisPartial\x12-\n" +
+	"\x12removed_switch_ids\x18\xb6\x01 \x03(\tR\x10removedSwitchIds\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"w\n" +
 	"\fSwitchReport\x121\n" +
@@ -1507,7 +1550,7 @@ func file_hoptrace_v1_commit_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_commit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hoptrace_v1_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_hoptrace_v1_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_hoptrace_v1_commit_proto_goTypes = []any{
 	(AddressOwner)(0),           // 0: hoptrace.v1.AddressOwner
 	(*CollectorReport)(nil),     // 1: hoptrace.v1.CollectorReport
@@ -1531,13 +1574,14 @@ var file_hoptrace_v1_commit_proto_goTypes = []any{
 	(*ControllerHeartbeat)(nil), // 19: hoptrace.v1.ControllerHeartbeat
 	nil,                         // 20: hoptrace.v1.Tick.ControllerAddressesEntry
 	nil,                         // 21: hoptrace.v1.AgentDirectory.AddressesEntry
-	(*CollectorStatus)(nil),     // 22: hoptrace.v1.CollectorStatus
-	(*Interval)(nil),            // 23: hoptrace.v1.Interval
-	(*TraceState)(nil),          // 24: hoptrace.v1.TraceState
-	(*SignedMessage)(nil),       // 25: hoptrace.v1.SignedMessage
+	nil,                         // 22: hoptrace.v1.AgentDirectory.ZonesEntry
+	(*CollectorStatus)(nil),     // 23: hoptrace.v1.CollectorStatus
+	(*Interval)(nil),            // 24: hoptrace.v1.Interval
+	(*TraceState)(nil),          // 25: hoptrace.v1.TraceState
+	(*SignedMessage)(nil),       // 26: hoptrace.v1.SignedMessage
 }
 var file_hoptrace_v1_commit_proto_depIdxs = []int32{
-	22, // 0: hoptrace.v1.CollectorReport.status:type_name -> hoptrace.v1.CollectorStatus
+	23, // 0: hoptrace.v1.CollectorReport.status:type_name -> hoptrace.v1.CollectorStatus
 	2,  // 1: hoptrace.v1.CollectorReport.assignment_request:type_name -> hoptrace.v1.AssignmentRequest
 	4,  // 2: hoptrace.v1.CollectorReport.commits:type_name -> hoptrace.v1.Commit
 	14, // 3: hoptrace.v1.CollectorReport.switches:type_name -> hoptrace.v1.SwitchReport
@@ -1551,22 +1595,23 @@ var file_hoptrace_v1_commit_proto_depIdxs = []int32{
 	11, // 11: hoptrace.v1.ControllerMessage.owner_lookups:type_name -> hoptrace.v1.OwnerLookup
 	13, // 12: hoptrace.v1.ControllerMessage.directory:type_name -> hoptrace.v1.AgentDirectory
 	17, // 13: hoptrace.v1.ControllerMessage.outages:type_name -> hoptrace.v1.OutageList
-	23, // 14: hoptrace.v1.ControllerMessage.served_periods:type_name -> hoptrace.v1.Interval
+	24, // 14: hoptrace.v1.ControllerMessage.served_periods:type_name -> hoptrace.v1.Interval
 	20, // 15: hoptrace.v1.Tick.controller_addresses:type_name -> hoptrace.v1.Tick.ControllerAddressesEntry
-	24, // 16: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
-	25, // 17: hoptrace.v1.Assignment.committed_grants:type_name -> hoptrace.v1.SignedMessage
+	25, // 16: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
+	26, // 17: hoptrace.v1.Assignment.committed_grants:type_name -> hoptrace.v1.SignedMessage
 	12, // 18: hoptrace.v1.OwnerLookup.entries:type_name -> hoptrace.v1.PortAddress
 	0,  // 19: hoptrace.v1.PortAddress.owner:type_name -> hoptrace.v1.AddressOwner
 	21, // 20: hoptrace.v1.AgentDirectory.addresses:type_name -> hoptrace.v1.AgentDirectory.AddressesEntry
-	15, // 21: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
-	16, // 22: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
-	18, // 23: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
-	22, // 24: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	22, // 21: hoptrace.v1.AgentDirectory.zones:type_name -> hoptrace.v1.AgentDirectory.ZonesEntry
+	15, // 22: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
+	16, // 23: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
+	18, // 24: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
+	23, // 25: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_commit_proto_init() }
@@ -1585,7 +1630,7 @@ func file_hoptrace_v1_commit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_commit_proto_rawDesc), len(file_hoptrace_v1_commit_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1077,7 +1077,9 @@ type StoredInventory struct {
 	// Random; it changes with every write.
 	WriteId uint64 `protobuf:"fixed64,6,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// Random; it is part of the keys of the buckets.
-	Generation    uint64 `protobuf:"fixed64,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"fixed64,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Describes this write if its write_id is that of the head. An import has none, and release 0.3.0 keeps an earlier one.
+	Change        *StoredInventoryChange `protobuf:"bytes,180,opt,name=change,proto3" json:"change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1161,6 +1163,92 @@ func (x *StoredInventory) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *StoredInventory) GetChange() *StoredInventoryChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+// StoredInventoryChange lets a controller keep what it has cached or checked, as far as a write has not touched it.
+type StoredInventoryChange struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	WriteId         uint64                 `protobuf:"fixed64,1,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	PreviousWriteId uint64                 `protobuf:"fixed64,2,opt,name=previous_write_id,json=previousWriteId,proto3" json:"previous_write_id,omitempty"`
+	BucketIds       []uint32               `protobuf:"varint,3,rep,packed,name=bucket_ids,json=bucketIds,proto3" json:"bucket_ids,omitempty"`
+	// See table.Subject.
+	Subjects []uint64 `protobuf:"fixed64,4,rep,packed,name=subjects,proto3" json:"subjects,omitempty"`
+	// The updates that this write has applied or refused, and that may be submitted a second time.
+	UpdateIds     []uint64 `protobuf:"fixed64,5,rep,packed,name=update_ids,json=updateIds,proto3" json:"update_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredInventoryChange) Reset() {
+	*x = StoredInventoryChange{}
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredInventoryChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredInventoryChange) ProtoMessage() {}
+
+func (x *StoredInventoryChange) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredInventoryChange.ProtoReflect.Descriptor instead.
+func (*StoredInventoryChange) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StoredInventoryChange) GetWriteId() uint64 {
+	if x != nil {
+		return x.WriteId
+	}
+	return 0
+}
+
+func (x *StoredInventoryChange) GetPreviousWriteId() uint64 {
+	if x != nil {
+		return x.PreviousWriteId
+	}
+	return 0
+}
+
+func (x *StoredInventoryChange) GetBucketIds() []uint32 {
+	if x != nil {
+		return x.BucketIds
+	}
+	return nil
+}
+
+func (x *StoredInventoryChange) GetSubjects() []uint64 {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
+func (x *StoredInventoryChange) GetUpdateIds() []uint64 {
+	if x != nil {
+		return x.UpdateIds
+	}
+	return nil
+}
+
 // BackupRecord is one record of a backup. The first is tag_space and the last is sha256.
 type BackupRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1182,7 +1270,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1282,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1295,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BackupRecord) GetContent() isBackupRecord_Content {
@@ -1351,7 +1439,7 @@ type BackupTrace struct {
 
 func (x *BackupTrace) Reset() {
 	*x = BackupTrace{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1451,7 @@ func (x *BackupTrace) String() string {
 func (*BackupTrace) ProtoMessage() {}
 
 func (x *BackupTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1464,7 @@ func (x *BackupTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTrace.ProtoReflect.Descriptor instead.
 func (*BackupTrace) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackupTrace) GetTag() uint64 {
@@ -1417,7 +1505,7 @@ type BackupValue struct {
 
 func (x *BackupValue) Reset() {
 	*x = BackupValue{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1517,7 @@ func (x *BackupValue) String() string {
 func (*BackupValue) ProtoMessage() {}
 
 func (x *BackupValue) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1530,7 @@ func (x *BackupValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupValue.ProtoReflect.Descriptor instead.
 func (*BackupValue) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupValue) GetKey() []byte {
@@ -1478,7 +1566,7 @@ type BackupArchive struct {
 
 func (x *BackupArchive) Reset() {
 	*x = BackupArchive{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1578,7 @@ func (x *BackupArchive) String() string {
 func (*BackupArchive) ProtoMessage() {}
 
 func (x *BackupArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1591,7 @@ func (x *BackupArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupArchive.ProtoReflect.Descriptor instead.
 func (*BackupArchive) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{18}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupArchive) GetHead() *ArchiveHead {
@@ -1561,7 +1649,7 @@ type BackupArchivedTrace struct {
 
 func (x *BackupArchivedTrace) Reset() {
 	*x = BackupArchivedTrace{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1661,7 @@ func (x *BackupArchivedTrace) String() string {
 func (*BackupArchivedTrace) ProtoMessage() {}
 
 func (x *BackupArchivedTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1674,7 @@ func (x *BackupArchivedTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupArchivedTrace.ProtoReflect.Descriptor instead.
 func (*BackupArchivedTrace) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{19}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BackupArchivedTrace) GetTrace() *ArchivedTrace {
@@ -1690,7 +1778,7 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"rejections\"F\n" +
 	"\x10StoredRejections\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x16\n" +
-	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xed\x01\n" +
+	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xaa\x02\n" +
 	"\x0fStoredInventory\x12!\n" +
 	"\fswitch_count\x18\x01 \x01(\x03R\vswitchCount\x12#\n" +
 	"\rnetwork_count\x18\x02 \x01(\x03R\fnetworkCount\x12\x19\n" +
@@ -1701,7 +1789,16 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\bwrite_id\x18\x06 \x01(\x06R\awriteId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x06R\n" +
-	"generation\"\xae\x03\n" +
+	"generation\x12;\n" +
+	"\x06change\x18\xb4\x01 \x01(\v2\".hoptrace.v1.StoredInventoryChangeR\x06change\"\xb8\x01\n" +
+	"\x15StoredInventoryChange\x12\x19\n" +
+	"\bwrite_id\x18\x01 \x01(\x06R\awriteId\x12*\n" +
+	"\x11previous_write_id\x18\x02 \x01(\x06R\x0fpreviousWriteId\x12\x1d\n" +
+	"\n" +
+	"bucket_ids\x18\x03 \x03(\rR\tbucketIds\x12\x1a\n" +
+	"\bsubjects\x18\x04 \x03(\x06R\bsubjects\x12\x1d\n" +
+	"\n" +
+	"update_ids\x18\x05 \x03(\x06R\tupdateIds\"\xae\x03\n" +
 	"\fBackupRecord\x12:\n" +
 	"\ttag_space\x18\x01 \x01(\v2\x1b.hoptrace.v1.StoredTagSpaceH\x00R\btagSpace\x120\n" +
 	"\x05trace\x18\x02 \x01(\v2\x18.hoptrace.v1.BackupTraceH\x00R\x05trace\x120\n" +
@@ -1745,7 +1842,7 @@ func file_hoptrace_v1_storage_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_storage_proto_rawDescData
 }
 
-var file_hoptrace_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_hoptrace_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_hoptrace_v1_storage_proto_goTypes = []any{
 	(*StoredTagSpace)(nil),        // 0: hoptrace.v1.StoredTagSpace
 	(*StoredTagRange)(nil),        // 1: hoptrace.v1.StoredTagRange
@@ -1762,54 +1859,56 @@ var file_hoptrace_v1_storage_proto_goTypes = []any{
 	(*StoredCheckpoint)(nil),      // 12: hoptrace.v1.StoredCheckpoint
 	(*StoredRejections)(nil),      // 13: hoptrace.v1.StoredRejections
 	(*StoredInventory)(nil),       // 14: hoptrace.v1.StoredInventory
-	(*BackupRecord)(nil),          // 15: hoptrace.v1.BackupRecord
-	(*BackupTrace)(nil),           // 16: hoptrace.v1.BackupTrace
-	(*BackupValue)(nil),           // 17: hoptrace.v1.BackupValue
-	(*BackupArchive)(nil),         // 18: hoptrace.v1.BackupArchive
-	(*BackupArchivedTrace)(nil),   // 19: hoptrace.v1.BackupArchivedTrace
-	(*TraceRequest)(nil),          // 20: hoptrace.v1.TraceRequest
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
-	(*TraceState)(nil),            // 22: hoptrace.v1.TraceState
-	(*RuleOwner)(nil),             // 23: hoptrace.v1.RuleOwner
-	(*LateRecords)(nil),           // 24: hoptrace.v1.LateRecords
-	(*ArchiveHead)(nil),           // 25: hoptrace.v1.ArchiveHead
-	(*ArchivedTrace)(nil),         // 26: hoptrace.v1.ArchivedTrace
-	(*ArchivedEvidence)(nil),      // 27: hoptrace.v1.ArchivedEvidence
+	(*StoredInventoryChange)(nil), // 15: hoptrace.v1.StoredInventoryChange
+	(*BackupRecord)(nil),          // 16: hoptrace.v1.BackupRecord
+	(*BackupTrace)(nil),           // 17: hoptrace.v1.BackupTrace
+	(*BackupValue)(nil),           // 18: hoptrace.v1.BackupValue
+	(*BackupArchive)(nil),         // 19: hoptrace.v1.BackupArchive
+	(*BackupArchivedTrace)(nil),   // 20: hoptrace.v1.BackupArchivedTrace
+	(*TraceRequest)(nil),          // 21: hoptrace.v1.TraceRequest
+	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
+	(*TraceState)(nil),            // 23: hoptrace.v1.TraceState
+	(*RuleOwner)(nil),             // 24: hoptrace.v1.RuleOwner
+	(*LateRecords)(nil),           // 25: hoptrace.v1.LateRecords
+	(*ArchiveHead)(nil),           // 26: hoptrace.v1.ArchiveHead
+	(*ArchivedTrace)(nil),         // 27: hoptrace.v1.ArchivedTrace
+	(*ArchivedEvidence)(nil),      // 28: hoptrace.v1.ArchivedEvidence
 }
 var file_hoptrace_v1_storage_proto_depIdxs = []int32{
 	1,  // 0: hoptrace.v1.StoredTagSpace.earlier_ranges:type_name -> hoptrace.v1.StoredTagRange
-	20, // 1: hoptrace.v1.StoredTrace.request:type_name -> hoptrace.v1.TraceRequest
-	21, // 2: hoptrace.v1.StoredTrace.submit_time:type_name -> google.protobuf.Timestamp
-	22, // 3: hoptrace.v1.StoredActiveTrace.state:type_name -> hoptrace.v1.TraceState
-	21, // 4: hoptrace.v1.StoredVerdict.verdict_time:type_name -> google.protobuf.Timestamp
-	23, // 5: hoptrace.v1.StoredVerdict.rule_owners:type_name -> hoptrace.v1.RuleOwner
-	24, // 6: hoptrace.v1.StoredLateRecords.late_records:type_name -> hoptrace.v1.LateRecords
+	21, // 1: hoptrace.v1.StoredTrace.request:type_name -> hoptrace.v1.TraceRequest
+	22, // 2: hoptrace.v1.StoredTrace.submit_time:type_name -> google.protobuf.Timestamp
+	23, // 3: hoptrace.v1.StoredActiveTrace.state:type_name -> hoptrace.v1.TraceState
+	22, // 4: hoptrace.v1.StoredVerdict.verdict_time:type_name -> google.protobuf.Timestamp
+	24, // 5: hoptrace.v1.StoredVerdict.rule_owners:type_name -> hoptrace.v1.RuleOwner
+	25, // 6: hoptrace.v1.StoredLateRecords.late_records:type_name -> hoptrace.v1.LateRecords
 	7,  // 7: hoptrace.v1.StoredBatch.commands:type_name -> hoptrace.v1.StoredCommand
 	8,  // 8: hoptrace.v1.StoredCommand.creation:type_name -> hoptrace.v1.StoredCreation
 	9,  // 9: hoptrace.v1.StoredCommand.update:type_name -> hoptrace.v1.StoredUpdate
 	10, // 10: hoptrace.v1.StoredCommand.removal:type_name -> hoptrace.v1.StoredRemoval
 	11, // 11: hoptrace.v1.StoredCommand.closure:type_name -> hoptrace.v1.StoredClosure
 	3,  // 12: hoptrace.v1.StoredCreation.active:type_name -> hoptrace.v1.StoredActiveTrace
-	22, // 13: hoptrace.v1.StoredUpdate.state:type_name -> hoptrace.v1.TraceState
-	17, // 14: hoptrace.v1.StoredUpdate.values:type_name -> hoptrace.v1.BackupValue
+	23, // 13: hoptrace.v1.StoredUpdate.state:type_name -> hoptrace.v1.TraceState
+	18, // 14: hoptrace.v1.StoredUpdate.values:type_name -> hoptrace.v1.BackupValue
 	13, // 15: hoptrace.v1.StoredCheckpoint.rejections:type_name -> hoptrace.v1.StoredRejections
-	0,  // 16: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
-	16, // 17: hoptrace.v1.BackupRecord.trace:type_name -> hoptrace.v1.BackupTrace
-	17, // 18: hoptrace.v1.BackupRecord.value:type_name -> hoptrace.v1.BackupValue
-	14, // 19: hoptrace.v1.BackupRecord.inventory:type_name -> hoptrace.v1.StoredInventory
-	18, // 20: hoptrace.v1.BackupRecord.archive:type_name -> hoptrace.v1.BackupArchive
-	19, // 21: hoptrace.v1.BackupRecord.archived:type_name -> hoptrace.v1.BackupArchivedTrace
-	2,  // 22: hoptrace.v1.BackupTrace.trace:type_name -> hoptrace.v1.StoredTrace
-	4,  // 23: hoptrace.v1.BackupTrace.verdict:type_name -> hoptrace.v1.StoredVerdict
-	3,  // 24: hoptrace.v1.BackupTrace.active:type_name -> hoptrace.v1.StoredActiveTrace
-	25, // 25: hoptrace.v1.BackupArchive.head:type_name -> hoptrace.v1.ArchiveHead
-	26, // 26: hoptrace.v1.BackupArchivedTrace.trace:type_name -> hoptrace.v1.ArchivedTrace
-	27, // 27: hoptrace.v1.BackupArchivedTrace.evidence:type_name -> hoptrace.v1.ArchivedEvidence
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	15, // 16: hoptrace.v1.StoredInventory.change:type_name -> hoptrace.v1.StoredInventoryChange
+	0,  // 17: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
+	17, // 18: hoptrace.v1.BackupRecord.trace:type_name -> hoptrace.v1.BackupTrace
+	18, // 19: hoptrace.v1.BackupRecord.value:type_name -> hoptrace.v1.BackupValue
+	14, // 20: hoptrace.v1.BackupRecord.inventory:type_name -> hoptrace.v1.StoredInventory
+	19, // 21: hoptrace.v1.BackupRecord.archive:type_name -> hoptrace.v1.BackupArchive
+	20, // 22: hoptrace.v1.BackupRecord.archived:type_name -> hoptrace.v1.BackupArchivedTrace
+	2,  // 23: hoptrace.v1.BackupTrace.trace:type_name -> hoptrace.v1.StoredTrace
+	4,  // 24: hoptrace.v1.BackupTrace.verdict:type_name -> hoptrace.v1.StoredVerdict
+	3,  // 25: hoptrace.v1.BackupTrace.active:type_name -> hoptrace.v1.StoredActiveTrace
+	26, // 26: hoptrace.v1.BackupArchive.head:type_name -> hoptrace.v1.ArchiveHead
+	27, // 27: hoptrace.v1.BackupArchivedTrace.trace:type_name -> hoptrace.v1.ArchivedTrace
+	28, // 28: hoptrace.v1.BackupArchivedTrace.evidence:type_name -> hoptrace.v1.ArchivedEvidence
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_storage_proto_init() }
@@ -1827,7 +1926,7 @@ func file_hoptrace_v1_storage_proto_init() {
 		(*StoredCommand_Closure)(nil),
 		(*StoredCommand_ClosureExpiry)(nil),
 	}
-	file_hoptrace_v1_storage_proto_msgTypes[15].OneofWrappers = []any{
+	file_hoptrace_v1_storage_proto_msgTypes[16].OneofWrappers = []any{
 		(*BackupRecord_TagSpace)(nil),
 		(*BackupRecord_Trace)(nil),
 		(*BackupRecord_Value)(nil),
@@ -1836,14 +1935,14 @@ func file_hoptrace_v1_storage_proto_init() {
 		(*BackupRecord_Archive)(nil),
 		(*BackupRecord_Archived)(nil),
 	}
-	file_hoptrace_v1_storage_proto_msgTypes[19].OneofWrappers = []any{}
+	file_hoptrace_v1_storage_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_storage_proto_rawDesc), len(file_hoptrace_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

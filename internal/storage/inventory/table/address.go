@@ -78,28 +78,9 @@ func (v *View) loadAddressBuckets(ctx context.Context, networkIDs []string, addr
 	return v.loadBuckets(ctx, bucketIDs...)
 }
 
-func (v *View) listNetworkIDs(ctx context.Context, tenants []string) (networkIDs []string, err error) {
+func (v *View) listNetworkIDs(ctx context.Context, tenants []string) ([]string, error) {
 	if len(tenants) == 0 {
 		return nil, nil
 	}
-	index, err := v.source.GetTenantIndex(ctx)
-	for _, tenant := range tenants {
-		networkIDs = append(networkIDs, index[tenant]...)
-	}
-	return networkIDs, err
-}
-
-// TenantIndex maps a tenant to the IDs of its networks. It is derived, and not stored; see journal/address-lookup.md.
-type TenantIndex map[string][]string
-
-// BuildTenantIndex reads all networks of source.
-func BuildTenantIndex(ctx context.Context, source BucketSource) (TenantIndex, error) {
-	index := TenantIndex{}
-	return index, source.ScanBuckets(ctx, SwitchBucketCount, TopologyBucketCount, func(_ BucketID, bucket []byte) error {
-		for networkID, network := range iterateRecords(bucket) {
-			tenant := getStringField(network, networkTenantField)
-			index[tenant] = append(index[tenant], string(networkID))
-		}
-		return nil
-	})
+	return v.source.ListNetworkIDs(ctx, tenants)
 }

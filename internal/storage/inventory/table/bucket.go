@@ -67,15 +67,16 @@ func computeAddressKey(networkID, address string) addressKey {
 	return key
 }
 
-func iterateAddressKeys(nic *pb.NIC) iter.Seq[addressKey] {
-	return func(yield func(addressKey) bool) {
+// iterateAddressKeys yields each key of nic in addressTable, with its address.
+func iterateAddressKeys(nic *pb.NIC) iter.Seq2[addressKey, string] {
+	return func(yield func(addressKey, string) bool) {
 		for _, address := range nic.GetAddresses() {
-			if !yield(computeAddressKey(nic.GetNetworkId(), address)) || !yield(computeAddressKey(switchScopePrefix+nic.GetSwitchId(), address)) {
+			if !yield(computeAddressKey(nic.GetNetworkId(), address), address) || !yield(computeAddressKey(switchScopePrefix+nic.GetSwitchId(), address), address) {
 				return
 			}
 		}
 		for _, address := range nic.GetPublicAddresses() {
-			if !yield(computeAddressKey(PublicNetwork, address)) {
+			if !yield(computeAddressKey(PublicNetwork, address), address) {
 				return
 			}
 		}

@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/storage/inventory"
@@ -22,16 +24,63 @@ type Change struct {
 	Buckets map[BucketID][]byte
 	// Counts is the change of the number of entries.
 	Counts Counts
+	// Subjects may have duplicates.
+	Subjects []Subject
 }
 
+// Add extends c by a later change.
+func (c *Change) Add(later Change) {
+	if c.Buckets == nil {
+		c.Buckets = map[BucketID][]byte{}
+	}
+	maps.Copy(c.Buckets, later.Buckets)
+	c.Counts = Counts{
+		SwitchCount: c.Counts.SwitchCount + later.Counts.SwitchCount, NetworkCount: c.Counts.NetworkCount + later.Counts.NetworkCount,
+		VMCount: c.Counts.VMCount + later.Counts.VMCount, NICCount: c.Counts.NICCount + later.Counts.NICCount,
+	}
+	c.Subjects = append(c.Subjects, later.Subjects...)
+}
+
+// ApplyChange makes v show a result of PrepareUpdate. ListNetworkIDs and scans of v do not see it.
+func (v *View) ApplyChange(change Change) { maps.Copy(v.buckets, change.Buckets) }
+
+// editor has a View of its own, so that a refused update leaves no trace in that of its caller.
 type editor struct {
 	*View
 	change Change
+	// addressEdits is the net change of addressTable. A NIC that is replaced keeps most of its records.
+	addressEdits map[addressRecord]addressEdit
 }
 
-// ApplyUpdate removes and then puts entries in v, and returns what changed. Removing an absent entry does nothing.
+type addressRecord struct {
+	key      addressKey
+	vmBucket BucketID
+}
+
+type addressEdit struct {
+	addedCount        int
+	address, portName string
+}
+
+// viewSource reads buckets through view.
+type viewSource struct {
+	BucketSource
+	view *View
+}
+
+func (s viewSource) ReadBuckets(ctx context.Context, ids ...BucketID) (buckets [][]byte, err error) {
+	if err := s.view.loadBuckets(ctx, slices.Clone(ids)...); err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
+		buckets = append(buckets, s.view.buckets[id])
+	}
+	return buckets, nil
+}
+
+// PrepareUpdate returns the change that removes and then puts entries in v. Removing an absent entry does nothing.
 // It returns an EntryError if an entry is not valid or refers to a switch or network that does not exist.
-func (v *View) ApplyUpdate(ctx context.Context, put, remove *pb.InventoryEntries) (Change, error) {
+func (v *View) PrepareUpdate(ctx context.Context, put, remove *pb.InventoryEntries) (Change, error) {
 	if count := countEntries(put) + countEntries(remove); count == 0 || count > MaxUpdateEntryCount {
 		return Change{}, EntryError{fmt.Errorf("put and remove have %d entries, expected 1 to %d", count, MaxUpdateEntryCount)}
 	}
@@ -41,14 +90,46 @@ func (v *View) ApplyUpdate(ctx context.Context, put, remove *pb.InventoryEntries
 	if err := validateRemovals(remove); err != nil {
 		return Change{}, EntryError{fmt.Errorf("remove: %w", err)}
 	}
-	e := &editor{View: v, change: Change{Buckets: map[BucketID][]byte{}}}
+	e := &editor{View: NewView(viewSource{v.source, v}), change: Change{Buckets: map[BucketID][]byte{}}, addressEdits: map[addressRecord]addressEdit{}}
 	for _, entries := range []*pb.InventoryEntries{remove, put} {
 		if err := e.removeEntries(ctx, entries); err != nil {
 			return Change{}, err
 		}
 	}
-	err := e.addEntries(ctx, put)
+	if err := e.addEntries(ctx, put); err != nil {
+		return Change{}, err
+	}
+	err := e.applyAddressEdits(ctx)
 	return e.change, err
+}
+
+// editAddresses notes that the records of nic are added, with an addedCount of 1, or removed, with -1.
+func (e *editor) editAddresses(nic *pb.NIC, addedCount int) {
+	e.change.Subjects = append(e.change.Subjects, HashVM(nic.GetVm()))
+	for key, address := range iterateAddressKeys(nic) {
+		record := addressRecord{key, vmTable.locateKey(nic.GetVm())}
+		e.addressEdits[record] = addressEdit{e.addressEdits[record].addedCount + addedCount, address, inventory.FormatPortName(nic)}
+	}
+}
+
+func (e *editor) applyAddressEdits(ctx context.Context) error {
+	maps.DeleteFunc(e.addressEdits, func(_ addressRecord, edit addressEdit) bool { return edit.addedCount == 0 })
+	var bucketIDs []BucketID
+	for record := range e.addressEdits {
+		bucketIDs = append(bucketIDs, record.key.bucket)
+	}
+	err := e.loadBuckets(ctx, bucketIDs...)
+	for record, edit := range e.addressEdits {
+		e.change.Subjects = append(e.change.Subjects, HashAddress(edit.address))
+		fingerprint, vmBucket := record.key.fingerprint[:], encodeBucketID(record.vmBucket)
+		for count := edit.addedCount; count < 0 && err == nil; count++ {
+			_, err = e.removeRecord(ctx, record.key.bucket, func(key, value []byte) bool { return bytes.Equal(key, fingerprint) && bytes.Equal(value, vmBucket) })
+		}
+		for count := edit.addedCount; count > 0 && err == nil; count-- {
+			err = e.addRecord(ctx, record.key.bucket, edit.portName, string(fingerprint), vmBucket)
+		}
+	}
+	return err
 }
 
 func countEntries(entries *pb.InventoryEntries) int {
@@ -78,6 +159,11 @@ func (e *editor) removeEntries(ctx context.Context, entries *pb.InventoryEntries
 		e.change.Counts.SwitchCount -= count
 	}
 	for _, entry := range entries.GetNetworks() {
+		removed, err := e.GetNetwork(ctx, entry.GetId())
+		if err != nil {
+			return err
+		}
+		e.change.Subjects = append(e.change.Subjects, AnyNetworkSubject, HashTenant(removed.GetTenant()))
 		count, err := e.removeRecord(ctx, networkTable.locateKey(entry.GetId()), matchKey(entry.GetId()))
 		if err != nil {
 			return err
@@ -102,15 +188,8 @@ func (e *editor) removeNIC(ctx context.Context, vm, name string) error {
 	if len(nics) == 1 {
 		e.change.Counts.VMCount--
 	}
-	vmBucket := vmTable.locateKey(vm)
-	for address := range iterateAddressKeys(nics[index]) {
-		if _, err := e.removeRecord(ctx, address.bucket, func(key, value []byte) bool {
-			return bytes.Equal(key, address.fingerprint[:]) && bytes.Equal(value, encodeBucketID(vmBucket))
-		}); err != nil {
-			return err
-		}
-	}
-	_, err = e.removeRecord(ctx, vmBucket, func(key, value []byte) bool {
+	e.editAddresses(nics[index], -1)
+	_, err = e.removeRecord(ctx, vmTable.locateKey(vm), func(key, value []byte) bool {
 		var nic pb.NIC
 		return string(key) == vm && proto.Unmarshal(value, &nic) == nil && nic.GetName() == name
 	})
@@ -163,12 +242,7 @@ func (e *editor) addNIC(ctx context.Context, entry *pb.NIC) error {
 	if len(otherNICs) == 0 {
 		e.change.Counts.VMCount++
 	}
-	for address := range iterateAddressKeys(entry) {
-		value := encodeBucketID(vmTable.locateKey(entry.GetVm()))
-		if err := e.addRecord(ctx, address.bucket, portName, string(address.fingerprint[:]), value); err != nil {
-			return err
-		}
-	}
+	e.editAddresses(entry, 1)
 	return e.addMessage(ctx, vmTable, entry.GetVm(), entry)
 }
 
@@ -206,16 +280,15 @@ func (e *editor) removeRecord(ctx context.Context, id BucketID, matches recordFi
 	if err != nil {
 		return 0, err
 	}
-	remaining := make([]byte, 0, len(bucket))
+	start := 0
 	for key, value := range iterateRecords(bucket) {
-		if removedCount == 0 && matches(key, value) {
-			removedCount++
-			continue
+		end := start + protowire.SizeBytes(len(key)) + protowire.SizeBytes(len(value))
+		if matches(key, value) {
+			remaining := slices.Concat(bucket[:start], bucket[end:])
+			e.buckets[id], e.change.Buckets[id] = remaining, remaining
+			return 1, nil
 		}
-		remaining = appendRecord(remaining, string(key), value)
+		start = end
 	}
-	if removedCount > 0 {
-		e.buckets[id], e.change.Buckets[id] = remaining, remaining
-	}
-	return removedCount, nil
+	return 0, nil
 }

@@ -9,6 +9,11 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// GetPortVM returns the VM of the port name "<vm>/<nic>", or "" for another name.
+func GetPortVM(portName string) string {
+	return portName[:max(0, strings.LastIndexByte(portName, '/'))]
+}
+
 // FindPortNIC returns the NIC with the port name "<vm>/<nic>", or nil.
 func (v *View) FindPortNIC(ctx context.Context, portName string) (*pb.NIC, error) {
 	separator := strings.LastIndexByte(portName, '/')

@@ -25,8 +25,12 @@ func (s memorySource) ReadBuckets(_ context.Context, ids ...BucketID) (buckets [
 	return buckets, nil
 }
 
-func (s memorySource) GetTenantIndex(ctx context.Context) (TenantIndex, error) {
-	return BuildTenantIndex(ctx, s)
+func (s memorySource) ListNetworkIDs(_ context.Context, tenants []string) ([]string, error) {
+	index := TenantIndex{}
+	for _, bucket := range s[SwitchBucketCount:TopologyBucketCount] {
+		index.ReplaceBucket(nil, bucket)
+	}
+	return index.ListNetworkIDs(tenants), nil
 }
 
 func (s memorySource) ScanBuckets(_ context.Context, firstID, endID BucketID, visit func(BucketID, []byte) error) (err error) {
@@ -82,7 +86,7 @@ func TestUpdatesMatchModel(t *testing.T) {
 	buckets, counts := buildBuckets(t, first)
 	for step := range 300 {
 		put, removed := drawNIC(), drawNIC()
-		change, err := newView(buckets).ApplyUpdate(t.Context(), &pb.InventoryEntries{Nics: []*pb.NIC{put}}, &pb.InventoryEntries{Nics: []*pb.NIC{removed}})
+		change, err := newView(buckets).PrepareUpdate(t.Context(), &pb.InventoryEntries{Nics: []*pb.NIC{put}}, &pb.InventoryEntries{Nics: []*pb.NIC{removed}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -124,7 +128,7 @@ func TestUpdatesMatchModel(t *testing.T) {
 	}
 }
 
-func TestApplyUpdateRefusesInvalidEntries(t *testing.T) {
+func TestPrepareUpdateRefusesInvalidEntries(t *testing.T) {
 	buckets, _ := buildBuckets(t)
 	newNIC := func(switchID, networkID string) *pb.InventoryEntries {
 		return &pb.InventoryEntries{Nics: []*pb.NIC{{Vm: "vm-1", Name: "eth0", SwitchId: switchID, NetworkId: networkID, Addresses: []string{"10.0.0.1"}}}}
@@ -141,7 +145,7 @@ func TestApplyUpdateRefusesInvalidEntries(t *testing.T) {
 		{&pb.InventoryEntries{Networks: []*pb.Network{{Id: "net-2", Tenant: "tenant-2", GatewayIds: []string{"gateway-1"}}}}, nil, `switch "gateway-1"`},
 		{nil, &pb.InventoryEntries{Nics: []*pb.NIC{{Vm: "vm-1"}}}, "name of a nic is empty"},
 	} {
-		_, err := newView(buckets).ApplyUpdate(t.Context(), test.put, test.remove)
+		_, err := newView(buckets).PrepareUpdate(t.Context(), test.put, test.remove)
 		if _, isEntryError := errors.AsType[EntryError](err); !isEntryError || !strings.Contains(err.Error(), test.expectedText) {
 			t.Errorf("error = %v, expected an EntryError with %q", err, test.expectedText)
 		}

@@ -27,8 +27,8 @@ type View struct {
 type BucketSource interface {
 	// ReadBuckets returns one bucket for each of ids.
 	ReadBuckets(ctx context.Context, ids ...BucketID) ([][]byte, error)
-	// GetTenantIndex returns the result of BuildTenantIndex, which the caller must not modify.
-	GetTenantIndex(ctx context.Context) (TenantIndex, error)
+	// ListNetworkIDs returns the networks of tenants, in this version or in a later one.
+	ListNetworkIDs(ctx context.Context, tenants []string) ([]string, error)
 	// ScanBuckets passes the buckets from firstID up to endID to visit, in order. It may skip empty ones, and is safe for
 	// concurrent use.
 	ScanBuckets(ctx context.Context, firstID, endID BucketID, visit func(BucketID, []byte) error) error
@@ -81,6 +81,9 @@ func (v *View) GetNetwork(ctx context.Context, id string) (*pb.Network, error) {
 	}
 	return matches[0], nil
 }
+
+// LocateVM returns the bucket that has the NICs of vm.
+func LocateVM(vm string) BucketID { return vmTable.locateKey(vm) }
 
 // LoadVMs reads the NICs of vms and their networks in few requests, for later calls of ListNICs and GetNetwork.
 func (v *View) LoadVMs(ctx context.Context, vms []string) error {
@@ -142,10 +145,11 @@ func (v *View) FindTenantNICs(ctx context.Context, tenants []string, address net
 	}
 	for index := 0; index < len(searchedIDs) && err == nil; index++ {
 		err = v.visitNICs(ctx, searchedIDs[index], address, func(nic *pb.NIC) (bool, error) {
-			if index > 0 || slices.Contains(networkIDs, nic.GetNetworkId()) {
+			network, err := v.GetNetwork(ctx, nic.GetNetworkId())
+			if network != nil && slices.Contains(tenants, network.GetTenant()) {
 				nics = append(nics, nic)
 			}
-			return false, nil
+			return false, err
 		})
 	}
 	return nics, err
