@@ -42,6 +42,7 @@ type Session struct {
 	drainingReleases map[mark.Tag]bool
 	// connectionClock follows CollectorMessage.connection_age.
 	connectionClock remoteclock.Clock
+	heartbeat heartbeat
 }
 
 // portLookup is the result of Datapath.LookupPort.
@@ -68,6 +69,7 @@ func (s *Session) Close() {
 		return
 	}
 	s.closed = true
+	s.setHeartbeatInterval(0)
 	s.agent.stats.SessionCount--
 	for _, subscription := range s.subscriptions {
 		subscription.cancel()
@@ -78,6 +80,9 @@ func (s *Session) Close() {
 
 // Handle applies the requests in message.
 func (s *Session) Handle(message *pb.CollectorMessage) {
+	if message.HeartbeatInterval != nil {
+		s.runLocked(func() { s.setHeartbeatInterval(message.GetHeartbeatInterval()) })
+	}
 	for _, request := range message.GetSubscribes() {
 		ports := make([]portLookup, len(request.GetSamplers()))
 		for index, sampler := range request.GetSamplers() {
@@ -231,7 +236,9 @@ func (s *Session) buildMessage(maxBatchCount int) *pb.AgentMessage {
 	s.runLocked(func() {
 		statuses = s.takeStatuses()
 		receipts = s.agent.listPendingReceipts(statuses)
-		logSlices = s.takeLogSlices(maxBatchCount)
+		if logSlices = s.takeLogSlices(maxBatchCount); len(statuses)+len(logSlices) > 0 {
+			s.heartbeat.sendTime = s.agent.now()
+		}
 	})
 	for _, pending := range receipts {
 		pending.epoch.Receipt = pending.sign()

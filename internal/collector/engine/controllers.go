@@ -53,6 +53,8 @@ type controllers struct {
 	// report waits for flush. Its commits have reportBytes.
 	report      *pb.CollectorReport
 	reportBytes int
+	// ownerCount is that of the latest tick that had one.
+	ownerCount uint32
 }
 
 // OpenSession adds a connection to the controller called name.
@@ -88,6 +90,7 @@ func (e *Engine) HandleControllerMessage(session *Session, receiveTime time.Dura
 	session.receiveTime = receiveTime
 	session.clock.AddReading(receiveTime, time.Duration(message.GetSendTime()))
 	if tick := message.GetTick(); tick != nil {
+		c.ownerCount = cmp.Or(tick.GetOwnerCount(), c.ownerCount)
 		session.aloneTickCount++
 		if session.preferredCount++; !tick.GetIsPreferred() {
 			session.preferredCount = 0
@@ -102,6 +105,9 @@ func (e *Engine) HandleControllerMessage(session *Session, receiveTime time.Dura
 		e.setPrimary(session, receiveTime)
 	}
 }
+
+// countOwners returns the number of collectors among which a limit of the whole fleet is divided.
+func (e *Engine) countOwners() int { return max(1, int(e.controllers.ownerCount)) }
 
 func (c *controllers) shouldSwitchTo(session *Session, now time.Duration) bool {
 	if c.primary == nil {

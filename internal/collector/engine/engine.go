@@ -64,6 +64,7 @@ type Engine struct {
 	admission    admissionControl
 	startQueue   startQueue
 	reachability *reachability
+	redials *redialQueue
 }
 
 // New returns an Engine without sessions and traces.
@@ -73,7 +74,7 @@ func New(config Config) *Engine {
 	e.metrics = newMetrics(config.Registerer, &e.runningCount, &e.startQueue.waitingCount)
 	e.startQueue.limit = minIdleLimit
 	e.admission.budget = cmp.Or(config.RecordBudget, defaultRecordBudget)
-	e.reachability = newReachability(e)
+	e.reachability, e.redials = newReachability(e), newRedialQueue(e)
 	e.controllers.switchTime = never
 	return e
 }

@@ -22,6 +22,7 @@ type testWorld struct {
 	// agents has the switches that accept connections.
 	agents       map[string]*testAgent
 	pendingDials []string
+	dialCount int
 	// isOverloaded leaves input over in each iteration.
 	isOverloaded bool
 }
@@ -41,6 +42,9 @@ type testAgent struct {
 	// With a statusDelay it answers only subscriptions, with statuses, which wait for that long.
 	statusDelay time.Duration
 	statuses    []*pb.HopStatus
+	// With sendsHeartbeats it sends one heartbeatInterval after sendTime, unless it stalls.
+	sendsHeartbeats bool
+	heartbeatInterval, sendTime time.Duration
 }
 
 func (a *testAgent) Receive() (input Input, err error) {
@@ -51,10 +55,23 @@ func (a *testAgent) Receive() (input Input, err error) {
 		input.Messages, input.ByteCount = append(input.Messages, Reports{Statuses: a.statuses[:1]}), input.ByteCount+1
 		a.statuses = a.statuses[1:]
 	}
+	if len(input.Messages) == 0 && a.isHeartbeatDue() {
+		input.Messages, input.ByteCount = []Reports{{Statuses: []*pb.HopStatus{{}}}}, 1
+	}
+	if len(input.Messages) > 0 {
+		a.sendTime = a.world.now
+	}
 	return input, nil
 }
 
+func (a *testAgent) isHeartbeatDue() bool {
+	return a.sendsHeartbeats && a.heartbeatInterval > 0 && a.world.now >= max(a.sendTime+a.heartbeatInterval, a.stallEnd)
+}
+
 func (a *testAgent) Send(message *pb.CollectorMessage) error {
+	if message.HeartbeatInterval != nil {
+		a.heartbeatInterval = time.Duration(message.GetHeartbeatInterval())
+	}
 	if a.statusDelay > 0 {
 		for _, request := range message.GetSubscribes() {
 			a.messageCount++
@@ -95,7 +112,7 @@ func newTestWorld(t *testing.T, switchIDs ...string) *testWorld {
 	w := &testWorld{t: t, now: time.Hour, agents: map[string]*testAgent{}}
 	w.Engine = New(Config{
 		Now: func() time.Duration { return w.now }, NewID: rand.New(rand.NewPCG(1, 2)).Uint64,
-		Dial: func(switchID, _ string) { w.pendingDials = append(w.pendingDials, switchID) },
+		Dial: func(switchID, _ string) { w.pendingDials, w.dialCount = append(w.pendingDials, switchID), w.dialCount+1 },
 	})
 	w.directory = &pb.AgentDirectory{Id: 1, Addresses: map[string]string{"host-1": "a", "host-2": "b", "host-3": "c"}}
 	for _, switchID := range switchIDs {
@@ -124,7 +141,7 @@ func (w *testWorld) runFor(duration time.Duration) {
 			}
 		}
 		for switchID, agent := range w.agents {
-			if agent.answerCount+len(agent.statuses) > 0 {
+			if agent.answerCount+len(agent.statuses) > 0 || agent.isHeartbeatDue() {
 				w.HandleReadable(switchID)
 			}
 		}

@@ -32,9 +32,10 @@ const (
 	minUnansweredCount                 = 3
 	maxStallTime                       = 2 * time.Second
 	minAnswerTimeout, maxAnswerTimeout = 5 * time.Second, 20 * time.Second
-	// A switch on the path of a running trace is probed after keepaliveTimeout without an answer, and then every
-	// keepaliveRetryDelay until the connection has failed. That costs a message for each quiet link, not for each trace.
-	keepaliveTimeout, keepaliveRetryDelay = 4 * time.Second, time.Second
+	// A switch on the path of a running trace sends a heartbeat after heartbeatInterval of silence. Only if that is missing
+	// is it probed: after keepaliveTimeout, and then every keepaliveRetryDelay until the connection has failed.
+	heartbeatInterval                     = 4500 * time.Millisecond
+	keepaliveTimeout, keepaliveRetryDelay = 5 * time.Second, time.Second
 	// redialDelay keeps the retries of many traces from becoming a dial each.
 	redialDelay = 50 * time.Millisecond
 	// linkIdleTimeout is how long a connection stays open after its last trace. That to a switch that was needed again within
@@ -92,6 +93,8 @@ type link struct {
 	// connection is nil while the link is down.
 	connection Connection
 	isDialing  bool
+	// awaitsRedial is set while the link is in the engine's redialQueue.
+	awaitsRedial bool
 	// A dial that began at dialTime counts as a failure at dialDeadline, and again after each DialTimeout.
 	dialTime, dialDeadline time.Duration
 	// queue has the requests of interactive traces first, because the agent handles those of a message in order.
@@ -100,6 +103,8 @@ type link struct {
 	// failure is an error of the connection that the drivers have not been told yet.
 	failure     error
 	isRecurring bool
+	// hasHeartbeats is set while they are requested on the connection.
+	hasHeartbeats bool
 	// isArmedAhead is set while the connection is up and its latest status showed a live standing rule.
 	isArmedAhead bool
 
@@ -213,8 +218,12 @@ func (l *link) receiveReports() {
 	case err != nil:
 		l.failure = fmt.Errorf("connection lost: %w", err)
 	case len(l.input.Messages) > 0:
-		l.answerTime, l.keepaliveTime = now, now+keepaliveTimeout+l.engine.getAllowance(l.switchID)
-		l.resetAttempt()
+		l.keepaliveTime = now + keepaliveTimeout + l.engine.getAllowance(l.switchID)
+		// A heartbeat does not show that requests arrive, so it answers none.
+		if l.input.Messages = slices.DeleteFunc(l.input.Messages, Reports.isHeartbeat); len(l.input.Messages) > 0 {
+			l.answerTime = now
+			l.resetAttempt()
+		}
 	case l.input.ByteCount == 0 && now >= l.answerDeadline:
 		l.failure = errNoAnswer
 	}
@@ -262,6 +271,7 @@ func (l *link) sendRequests() {
 	for l.failure == nil && l.queue.Len() > 0 && !l.connection.HasOutput() {
 		message := l.mergeRequests()
 		message.ConnectionAge = new(int64(now - l.dialTime))
+		l.requestHeartbeats(message)
 		if l.writeDeadline = now + writeTimeout; len(message.GetSubscribes())+len(message.GetReleases()) > 0 {
 			l.expectAnswer(now)
 		}
@@ -273,12 +283,23 @@ func (l *link) sendRequests() {
 	}
 }
 
+// requestHeartbeats makes message turn the agent's heartbeats on or off, if that is due.
+func (l *link) requestHeartbeats(message *pb.CollectorMessage) {
+	switch isAwaited := l.isAwaited(); {
+	case isAwaited == l.hasHeartbeats:
+	case isAwaited:
+		l.hasHeartbeats, message.HeartbeatInterval = true, new(int64(heartbeatInterval))
+	default:
+		l.hasHeartbeats, message.HeartbeatInterval = false, new(int64(0))
+	}
+}
+
 func (l *link) queueKeepalive(now time.Duration) {
 	if now < l.keepaliveTime {
 		return
 	}
 	l.keepaliveTime = now + keepaliveTimeout
-	if l.answerDeadline == tracer.Never && len(l.listWaitingTags()) > 0 {
+	if l.answerDeadline == tracer.Never && l.isAwaited() {
 		l.queue.Push(newProbe(), false)
 		l.keepaliveTime = now + keepaliveRetryDelay
 	}
@@ -320,10 +341,7 @@ func (l *link) reportFailure() {
 		return
 	}
 	l.engine.metrics.connectionFailures.Inc()
-	for _, tag := range slices.Sorted(maps.Keys(l.requesterTags)) {
-		l.drivers[tag].handleConnectionFailure(l.switchID, l.failure)
-	}
-	clear(l.requesterTags)
+	l.notifyRequesters(l.failure)
 	if !tracer.IsLocalError(l.failure) {
 		l.engine.reachability.noteFailure(l)
 	}
@@ -338,6 +356,13 @@ func (l *link) reportFailure() {
 	}
 	l.resetAttempt()
 	l.failure, l.queue, l.isArmedAhead, l.redialTime = nil, classqueue.Queue[pb.CollectorMessage]{}, false, l.engine.config.Now()+redialDelay
+}
+
+func (l *link) notifyRequesters(cause error) {
+	for _, tag := range slices.Sorted(maps.Keys(l.requesterTags)) {
+		l.drivers[tag].handleConnectionFailure(l.switchID, cause)
+	}
+	clear(l.requesterTags)
 }
 
 // updateState reports a failure, dials, removes the link if it is idle, and sets its timer.
@@ -362,6 +387,10 @@ func (l *link) updateState() {
 		wakeTime = now
 	case needsDial && now < l.redialTime:
 		wakeTime = l.redialTime
+	case l.awaitsRedial && (len(l.drivers) > 0 || now < l.idleDeadline), needsDial && !e.redials.admit(l):
+		if l.dropRequests(); len(l.drivers) == 0 {
+			wakeTime = l.idleDeadline
+		}
 	case needsDial:
 		l.startDial()
 		wakeTime = l.dialDeadline
@@ -371,6 +400,7 @@ func (l *link) updateState() {
 	default:
 		l.disconnect()
 		l.timer.stop()
+		l.awaitsRedial = false
 		delete(e.links, l.switchID)
 		e.closedLinks.add(now, l.switchID)
 		return
@@ -380,7 +410,7 @@ func (l *link) updateState() {
 
 func (l *link) startDial() {
 	e := l.engine
-	l.isDialing, l.dialTime = true, e.config.Now()
+	l.isDialing, l.awaitsRedial, l.dialTime = true, false, e.config.Now()
 	// A TCP connection that times out reports that itself.
 	l.attemptTime, l.dialDeadline = l.dialTime, l.dialTime+DialTimeout+redialDelay+e.getAllowance(l.switchID)
 	if address, found := e.directory.GetAddresses()[l.switchID]; found {
@@ -393,7 +423,7 @@ func (l *link) startDial() {
 func (l *link) disconnect() {
 	if l.connection != nil {
 		l.connection.Close()
-		l.connection = nil
+		l.connection, l.hasHeartbeats = nil, false
 		l.engine.metrics.connections.Dec()
 	}
 }

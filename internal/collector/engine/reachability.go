@@ -21,6 +21,8 @@ const (
 	probeTimeout = DialTimeout + maxStallTime
 	// maxProbeCount bounds the probes that start with one report.
 	maxProbeCount = 256
+	// maxUnneededCount bounds the failed switches that are remembered although no trace uses them.
+	maxUnneededCount = 1024
 	// A collector that has reached no switch for maxContactGap may be cut off, so its failures verify no outage.
 	maxContactGap = 10 * time.Second
 	// A list of outages is not used after maxSharedAge, because the switches may have returned.
@@ -43,6 +45,9 @@ type reachability struct {
 	answerTimes map[string]time.Duration
 	// probeTimes has the latest probe of each switch in failures or shared.
 	probeTimes map[string]time.Duration
+
+	// zones has those of which a switch has failed, or that the controller has listed.
+	zones map[string]*zoneState
 }
 
 // failure is an unbroken series of failed attempts to reach one switch.
@@ -50,12 +55,16 @@ type failure struct {
 	startTime, lastTime time.Duration
 	// neededTime is when a trace last used the switch.
 	neededTime time.Duration
-	// certificateRefusal is that of the last attempt.
+	// cause is the error of the last attempt, and certificateRefusal the TLS alert in it.
+	cause error
 	certificateRefusal string
 }
 
 func newReachability(e *Engine) *reachability {
-	r := &reachability{engine: e, failures: map[string]*failure{}, answerTimes: map[string]time.Duration{}, probeTimes: map[string]time.Duration{}, contactTime: never}
+	r := &reachability{
+		engine: e, failures: map[string]*failure{}, answerTimes: map[string]time.Duration{}, probeTimes: map[string]time.Duration{}, contactTime: never,
+		zones: map[string]*zoneState{},
+	}
 	r.timer = newTimer(r.report)
 	return r
 }
@@ -72,6 +81,7 @@ func (r *reachability) noteAnswer(switchID string) {
 		r.contactStart = now
 	}
 	r.contactTime, r.controlID = now, switchID
+	r.noteZoneAnswer(switchID)
 	if r.failures[switchID] != nil || r.shared[switchID] != nil {
 		delete(r.failures, switchID)
 		r.answerTimes[switchID] = now
@@ -81,7 +91,7 @@ func (r *reachability) noteAnswer(switchID string) {
 
 func (r *reachability) noteFailure(l *link) {
 	now, f := r.engine.config.Now(), r.failures[l.switchID]
-	if f == nil {
+	if r.noteZoneFailure(l); f == nil {
 		if len(l.drivers) == 0 {
 			return
 		}
@@ -89,10 +99,16 @@ func (r *reachability) noteFailure(l *link) {
 		r.failures[l.switchID] = f
 		r.scheduleReport()
 	}
-	f.lastTime, f.certificateRefusal = now, fact.FindCertificateRefusal(l.failure.Error())
+	f.lastTime, f.cause, f.certificateRefusal = now, l.failure, fact.FindCertificateRefusal(l.failure.Error())
+}
+
+// isSuspected reports whether this collector has failed to reach switchID, or all that tried have.
+func (r *reachability) isSuspected(switchID string) bool {
+	return r.failures[switchID] != nil || r.shared[switchID].GetDuration() > 0
 }
 
 func (r *reachability) setSharedOutages(list *pb.OutageList) {
+	r.setSharedZones(list.GetZones())
 	r.shared, r.sharedTime = make(map[string]*pb.SwitchOutage, len(list.GetOutages())), r.engine.config.Now()
 	for _, outage := range list.GetOutages() {
 		r.shared[outage.GetSwitchId()] = outage
@@ -103,7 +119,7 @@ func (r *reachability) setSharedOutages(list *pb.OutageList) {
 	}
 }
 
-// GetOutage returns for how long no collector has reached switchID, and whether that makes it down.
+// GetOutage returns for how long no collector has reached switchID, and whether that, or the outage of its zone, makes it down.
 func (e *Engine) GetOutage(switchID string) (duration time.Duration, isDown bool) {
 	r, now := e.reachability, e.config.Now()
 	outage := r.shared[switchID]
@@ -114,7 +130,7 @@ func (e *Engine) GetOutage(switchID string) (duration time.Duration, isDown bool
 	if l := e.links[switchID]; l != nil && l.answerTime > now-duration {
 		return 0, false
 	}
-	return duration, outage.GetIsDown()
+	return duration, outage.GetIsDown() || r.failures[switchID] != nil && r.isInDownZone(switchID)
 }
 
 // ListReachingCollectors returns the collectors that switchID answers, if it does not answer some other collector.
@@ -125,31 +141,36 @@ func (e *Engine) ListReachingCollectors(switchID string) []string {
 	return nil
 }
 
+// describeFailure returns f, which is that of a switch or a zone, for a report.
+func (r *reachability) describeFailure(name string, f *failure) *pb.FailedSwitch {
+	now := r.engine.config.Now()
+	failed := &pb.FailedSwitch{SwitchId: name, FirstAttemptAge: int64(now - f.startTime), LastFailureAge: int64(now - f.lastTime), CertificateRefusal: f.certificateRefusal}
+	if now-r.contactTime <= maxContactGap {
+		failed.VerifiedDuration = int64(max(0, f.lastTime-max(f.startTime, r.contactStart)))
+	}
+	return failed
+}
+
 // report tells every controller what has failed and what has answered, and probes the switches that any collector fails to reach.
 func (r *reachability) report() {
-	e, now, report := r.engine, r.engine.config.Now(), &pb.SwitchReport{}
+	e, now, report := r.engine, r.engine.config.Now(), &pb.SwitchReport{Zones: r.reportZones()}
+	unneededCount := 0
 	for _, switchID := range slices.Sorted(maps.Keys(r.failures)) {
 		f, l := r.failures[switchID], e.links[switchID]
 		if l != nil && len(l.drivers) > 0 {
 			f.neededTime = now
-		} else if now-f.neededTime > probePeriod {
+		} else if unneededCount++; now-f.neededTime > probePeriod || unneededCount > maxUnneededCount {
 			delete(r.failures, switchID)
 			continue
 		}
-		failed := &pb.FailedSwitch{
-			SwitchId: switchID, FirstAttemptAge: int64(now - f.startTime), LastFailureAge: int64(now - f.lastTime), WaitingTags: l.listWaitingTags(),
-			CertificateRefusal: f.certificateRefusal,
-		}
-		if now-r.contactTime <= maxContactGap {
-			failed.VerifiedDuration = int64(max(0, f.lastTime-max(f.startTime, r.contactStart)))
-		}
-		report.Failed = append(report.Failed, failed)
+		failed := r.describeFailure(switchID, f)
+		failed.WaitingTags, report.Failed = l.listWaitingTags(), append(report.Failed, failed)
 	}
 	for _, switchID := range slices.Sorted(maps.Keys(r.answerTimes)) {
 		report.Reached = append(report.Reached, &pb.ReachedSwitch{SwitchId: switchID, AnswerAge: int64(now - r.answerTimes[switchID])})
 	}
 	clear(r.answerTimes)
-	if len(report.Failed)+len(report.Reached) > 0 {
+	if len(report.Failed)+len(report.Reached) > 0 || report.Zones != nil {
 		for _, session := range e.controllers.sessions {
 			session.transport.Send(&pb.CollectorReport{Switches: report})
 		}
@@ -157,10 +178,10 @@ func (r *reachability) report() {
 	if now-r.sharedTime > maxSharedAge {
 		r.shared = nil
 	}
-	if r.probeSuspects(); len(r.failures)+len(r.shared) > 0 {
+	if r.probeSuspects(); len(r.failures)+len(r.shared)+len(r.zones) > 0 {
 		r.scheduleReport()
 	}
-	if len(r.failures) > 0 && now-r.contactTime >= probeInterval {
+	if (len(r.failures) > 0 || len(report.GetZones().GetFailed()) > 0) && now-r.contactTime >= probeInterval {
 		r.probeControl()
 	}
 }
@@ -183,7 +204,7 @@ func (r *reachability) probeSuspects() {
 		probeTimes[switchID] = probeTime
 		switch l := r.engine.links[switchID]; {
 		case l == nil || l.isDown():
-			if now-probeTime >= probeInterval {
+			if now-probeTime >= probeInterval && !r.isInFailedZone(switchID) {
 				dueIDs = append(dueIDs, switchID)
 			}
 		case l.connection != nil && now-l.answerTime >= reportInterval/2 && (len(l.drivers) == 0 || l.unansweredCount == 0):
@@ -233,7 +254,21 @@ func (r *reachability) probe(switchID string) {
 	r.engine.loop.changedLinks.add(l)
 }
 
-func (l *link) isDown() bool { return l.connection == nil && !l.isDialing }
+func (l *link) isDown() bool { return l.connection == nil && !l.isDialing && !l.awaitsRedial }
+
+func (l *link) hasDriver(isMatch func(*driver) bool) bool {
+	for _, d := range l.drivers {
+		if isMatch(d) {
+			return true
+		}
+	}
+	return false
+}
+
+// isAwaited reports whether listWaitingTags has a result.
+func (l *link) isAwaited() bool { return l.hasDriver(l.isAwaitedBy) }
+
+func (l *link) isAwaitedBy(d *driver) bool { return d.isRunning && d.tracer.IsOnPath(l.switchID) }
 
 // listWaitingTags returns the traces without a verdict that have the switch of l on their path. l may be nil.
 func (l *link) listWaitingTags() (tags []uint64) {
@@ -241,7 +276,7 @@ func (l *link) listWaitingTags() (tags []uint64) {
 		return nil
 	}
 	for tag, d := range l.drivers {
-		if d.isRunning && d.tracer.IsOnPath(l.switchID) {
+		if l.isAwaitedBy(d) {
 			tags = append(tags, uint64(tag))
 		}
 	}

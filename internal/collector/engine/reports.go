@@ -32,6 +32,12 @@ type Reports struct {
 	batches  []encodedBatch
 }
 
+// isHeartbeat reports whether r has nothing but the empty status with which an agent shows that it runs.
+func (r Reports) isHeartbeat() bool {
+	return len(r.batches) == 0 && len(r.Statuses) > 0 &&
+		!slices.ContainsFunc(r.Statuses, func(status *pb.HopStatus) bool { return status.GetTag() != 0 || status.GetState() != 0 })
+}
+
 // encodedBatch is a pb.RecordBatch.
 type encodedBatch struct {
 	tag  mark.Tag

@@ -1,7 +1,6 @@
 package commitservice
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -130,7 +129,7 @@ func (s *Service) noteAllTracesLocked(session *session) {
 func (s *Service) sendTicksLocked() {
 	addresses := s.membership.GetControllerAddresses()
 	controllerNames := slices.Sorted(maps.Keys(addresses))
-	var outages *pb.OutageList
+	var outages *ownership.OutageShares
 	if s.membership.GetOwnSequence()%outageTickCount == 0 {
 		outages = s.refreshOutagesLocked()
 	}
@@ -140,9 +139,9 @@ func (s *Service) sendTicksLocked() {
 			session.unansweredCount < ownership.MaxUnansweredTickCount
 		session.unansweredCount++
 		message := session.getMessageLocked()
-		message.Tick = &pb.Tick{ControllerAddresses: addresses, IsPreferred: isPreferred}
-		if session.subscription != nil {
-			message.Outages = cmp.Or(outages, message.Outages)
+		message.Tick = &pb.Tick{ControllerAddresses: addresses, IsPreferred: isPreferred, OwnerCount: uint32(len(s.liveNames))}
+		if session.subscription != nil && outages != nil {
+			message.Outages = outages.GetList(session.name)
 		}
 	}
 }

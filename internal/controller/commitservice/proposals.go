@@ -54,7 +54,7 @@ func (c *session) subscribe(request *pb.AssignmentRequest) error {
 	defer s.mutex.Unlock()
 	c.subscription = ownership.NewSubscription(c.name, s.liveNames, request)
 	c.directoryRequest.Store(&directoryRequest{request.GetDirectoryId(), request.GetAcceptsPartialDirectory()})
-	c.getMessageLocked().Outages = s.refreshOutagesLocked()
+	c.getMessageLocked().Outages = s.refreshOutagesLocked().GetList(c.name)
 	s.noteAllTracesLocked(c)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/curiocloud/hoptrace/internal/controller/ownership"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -74,12 +75,12 @@ func (s *Service) ListNotices(tag mark.Tag) []*pb.Uncertainty {
 	return s.notices[tag]
 }
 
-// refreshOutagesLocked returns the list for the collectors, and updates the notices.
-func (s *Service) refreshOutagesLocked() *pb.OutageList {
+// refreshOutagesLocked returns the lists for the collectors, and updates the notices.
+func (s *Service) refreshOutagesLocked() *ownership.OutageShares {
 	now := s.now()
-	list := &pb.OutageList{Outages: s.health.ListOutages(now)}
+	shares := s.health.ShareOutages(now, s.liveNames)
 	s.notices = map[mark.Tag][]*pb.Uncertainty{}
-	for _, outage := range list.GetOutages() {
+	for _, outage := range shares.All {
 		if !s.isListedLocked(now, outage) {
 			continue
 		}
@@ -91,7 +92,7 @@ func (s *Service) refreshOutagesLocked() *pb.OutageList {
 			s.notices[tag] = append(s.notices[tag], notice)
 		}
 	}
-	return list
+	return shares
 }
 
 // isListedLocked gives the other collectors time to report that they reach the switch: a timeout is old when it is first reported.

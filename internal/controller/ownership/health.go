@@ -30,6 +30,8 @@ const (
 type SwitchHealth struct {
 	downAfter time.Duration
 	outages   map[string]*outage
+	// zones treats each zone as one switch. Its own zones is nil.
+	zones *SwitchHealth
 }
 
 type outage struct {
@@ -50,11 +52,15 @@ type waitingTraces struct {
 
 // NewSwitchHealth returns a SwitchHealth in which a switch is down after downAfter.
 func NewSwitchHealth(downAfter time.Duration) *SwitchHealth {
-	return &SwitchHealth{downAfter: downAfter, outages: map[string]*outage{}}
+	zones := &SwitchHealth{downAfter: downAfter, outages: map[string]*outage{}}
+	return &SwitchHealth{downAfter: downAfter, outages: map[string]*outage{}, zones: zones}
 }
 
 // AddReport takes the report that the collector called name has made at now.
 func (h *SwitchHealth) AddReport(now time.Duration, name string, report *pb.SwitchReport) {
+	if h.zones != nil && report.GetZones() != nil {
+		h.zones.AddReport(now, name, report.GetZones())
+	}
 	for _, failed := range report.GetFailed() {
 		startTime, failureTime := now-time.Duration(failed.GetFirstAttemptAge()), now-time.Duration(failed.GetLastFailureAge())
 		o := h.outages[failed.GetSwitchId()]

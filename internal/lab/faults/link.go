@@ -99,6 +99,9 @@ func (l *Link) Close() {
 
 // Handle passes the requests in message to the agent, each at its delivery time.
 func (l *Link) Handle(message *pb.CollectorMessage) {
+	if message.HeartbeatInterval != nil && l.session != nil { // Faults apply to the heartbeats themselves.
+		l.session.Handle(&pb.CollectorMessage{HeartbeatInterval: message.HeartbeatInterval})
+	}
 	l.mutex.Lock()
 	plan, now := l.injector.plan.Load(), l.injector.config.Clock.Now()
 	l.releaseBlocked(plan, now)

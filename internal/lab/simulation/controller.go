@@ -97,9 +97,9 @@ func (c *controller) runHeartbeat() {
 	c.availability.AddOwnHeartbeat(w.clock.now, len(c.liveNames) > 0)
 	for _, s := range c.sessions {
 		s.unansweredCount++
-		message := &pb.ControllerMessage{Tick: &pb.Tick{}}
+		message := &pb.ControllerMessage{Tick: &pb.Tick{OwnerCount: uint32(len(c.liveNames))}}
 		if heartbeat.GetSequence()%outageTickCount == 0 {
-			message.Outages = &pb.OutageList{Outages: c.health.ListOutages(w.clock.now)}
+			message.Outages = c.health.ShareOutages(w.clock.now, c.liveNames).GetList(s.process.name)
 		}
 		c.updateLiveNames(s)
 		s.sendMessage(message)

@@ -1,0 +1,81 @@
+package engine
+
+import (
+	"errors"
+	"net"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/util/classqueue"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	// maxRedialRate bounds the dials a second, of all collectors together, to switches that are known to have failed. It also
+	// bounds the handshakes when they return. See journal/dead-switches.md.
+	maxRedialRate = 1000
+	// A collector may use its share of redialBurstTime at once.
+	redialBurstTime = time.Second
+)
+
+// redialQueue paces the dials to failed switches. Those of interactive traces go first, and the others in turn.
+type redialQueue struct {
+	engine *Engine
+	timer  *timer
+	// nextTime is the earliest time of the next dial.
+	nextTime time.Duration
+	// waiting has outdated entries, whose awaitsRedial is not set.
+	waiting classqueue.Queue[link]
+}
+
+func newRedialQueue(e *Engine) *redialQueue {
+	q := &redialQueue{engine: e, nextTime: never}
+	q.timer = newTimer(q.startDials)
+	return q
+}
+
+// takeTurn reports whether the rate allows a dial now, and then counts it.
+func (q *redialQueue) takeTurn() bool {
+	now := q.engine.config.Now()
+	if now < q.nextTime {
+		return false
+	}
+	q.nextTime = max(q.nextTime, now-redialBurstTime) + time.Duration(q.engine.countOwners())*time.Second/maxRedialRate
+	return true
+}
+
+// admit reports whether l may dial now. Otherwise it queues l, and dials in its turn.
+func (q *redialQueue) admit(l *link) bool {
+	if !q.engine.reachability.isSuspected(l.switchID) || q.waiting.Len() == 0 && q.takeTurn() {
+		return true
+	}
+	l.awaitsRedial = true
+	q.waiting.Push(l, !l.hasDriver(func(d *driver) bool { return !d.isBatch }))
+	q.engine.loop.setTimer(q.timer, q.nextTime)
+	return false
+}
+
+func (q *redialQueue) startDials() {
+	for q.waiting.Len() > 0 && (!q.waiting.Peek().awaitsRedial || q.takeTurn()) {
+		if l := q.waiting.Pop(); l.awaitsRedial {
+			q.engine.reachability.probe(l.switchID)
+			l.startDial()
+		}
+	}
+	if q.waiting.Len() > 0 {
+		q.engine.loop.setTimer(q.timer, q.nextTime)
+	}
+}
+
+// dropRequests discards the requests of a link that awaits its dial, because their drivers repeat them. Those learn of an
+// earlier refusal, which shows that the host runs without an agent. They would answer a timeout with another request at once.
+func (l *link) dropRequests() {
+	l.queue = classqueue.Queue[pb.CollectorMessage]{}
+	if f := l.engine.reachability.failures[l.switchID]; f != nil && !isTimeout(f.cause) {
+		l.notifyRequesters(f.cause)
+	}
+}
+
+func isTimeout(err error) bool {
+	networkError, isNetworkError := errors.AsType[net.Error](err)
+	return isNetworkError && networkError.Timeout()
+}
