@@ -42,7 +42,7 @@ type Session struct {
 	drainingReleases map[mark.Tag]bool
 	// connectionClock follows CollectorMessage.connection_age.
 	connectionClock remoteclock.Clock
-	heartbeat heartbeat
+	heartbeat       heartbeat
 }
 
 // portLookup is the result of Datapath.LookupPort.

@@ -33,7 +33,7 @@ func newStatusCommand() *cobra.Command {
 		}
 		collectors := &table{header: []string{"Collector", "Address", "Running traces"}}
 		for _, collector := range status.GetCollectors() {
-			collectors.addRow(collector.GetName(), collector.GetAddress(), fmt.Sprint(collector.GetRunningTraceCount()))
+			collectors.addRow(collector.GetName(), collector.GetAddress(), describeLoad(collector))
 		}
 		if status.GetAreCollectorsUnknown() {
 			s.printNotice("The controller's writes to the store fail, so it cannot tell which collectors run. Check the store's quota and quorum.")
@@ -118,4 +118,20 @@ func describeController(controller *pb.ControllerStatus) string {
 	default:
 		return "follower"
 	}
+}
+
+// describeLoad returns the running traces of collector, with what holds it back.
+func describeLoad(collector *pb.CollectorStatus) string {
+	text := fmt.Sprint(collector.GetRunningTraceCount())
+	if queuedCount := collector.GetQueuedTraceCount(); queuedCount > 0 {
+		text += fmt.Sprintf(", and %d queued", queuedCount)
+	}
+	switch collector.GetCpuSupply() {
+	case pb.CPUSupply_cpu_constrained:
+		text += " (gets under half a core)"
+	case pb.CPUSupply_cpu_starved:
+		text += " (starved of CPU time)"
+	case pb.CPUSupply_cpu_sufficient:
+	}
+	return text
 }

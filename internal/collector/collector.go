@@ -35,6 +35,7 @@ type Collector struct {
 	clockOrigin time.Time
 	loop        eventLoop
 	sessions    sessionSet
+	monitor     supplyMonitor
 	// ctx ends with Run, and tasks has every goroutine that Run then waits for.
 	ctx   context.Context
 	tasks sync.WaitGroup
@@ -47,6 +48,7 @@ type Collector struct {
 // New returns a Collector that does nothing until Run.
 func New(config Config) *Collector {
 	c := &Collector{config: config, clockOrigin: time.Now(), loop: eventLoop{wake: make(chan struct{}, 1)}}
+	c.monitor.lagSignal = make(chan struct{}, 1)
 	c.engine = engine.New(engine.Config{
 		Now: c.now, NewID: rand.Uint64, Dial: c.startDial, GetLateTime: c.findLateTime, NoteProgress: c.noteProgress,
 		RecordLimit: engine.DefaultRecordLimit, ContainsPanics: true, Logger: config.Logger, Registerer: config.Registerer,
@@ -65,6 +67,7 @@ func (c *Collector) Run(ctx context.Context) (err error) {
 	for _, address := range slices.Compact(slices.Sorted(slices.Values(c.config.ControllerAddresses))) {
 		c.tasks.Go(func() { c.keepSession(c.ctx, address, true) })
 	}
+	c.tasks.Go(func() { c.monitorSupply(c.ctx) })
 	err = c.runLoop()
 	cancel()
 	c.tasks.Wait()

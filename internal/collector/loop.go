@@ -17,7 +17,7 @@ const (
 	maxStallTime = 5 * time.Second
 )
 
-// eventLoop runs the engine. Only post and isStuck may be called from another goroutine.
+// eventLoop runs the engine. Only post, isStuck and measureLag may be called from another goroutine.
 type eventLoop struct {
 	// wake is signalled by post, and received only while the engine is idle.
 	wake chan struct{}
@@ -27,6 +27,8 @@ type eventLoop struct {
 
 	// stuckTime is when the running iteration will count as stuck, or 0 between iterations.
 	stuckTime atomic.Int64
+	// busyTime is since when the loop has had work without a break, or 0.
+	busyTime atomic.Int64
 	// pollTime is when a poll last reported all readable connections, and lateTime when the loop was last late before that.
 	pollTime, lateTime time.Duration
 }
@@ -57,12 +59,24 @@ func (l *eventLoop) isStuck(now time.Duration) bool {
 	return stuckTime != 0 && now >= stuckTime
 }
 
+// measureLag returns for how long the loop has not caught up with its work.
+func (l *eventLoop) measureLag(now time.Duration) time.Duration {
+	if busyTime := time.Duration(l.busyTime.Load()); busyTime != 0 {
+		return now - busyTime
+	}
+	return 0
+}
+
 // runLoop runs an iteration every tickInterval until c.ctx ends, and without a pause while input is left over.
 func (c *Collector) runLoop() error {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for c.ctx.Err() == nil {
+		c.loop.busyTime.CompareAndSwap(0, int64(c.now()))
 		hasMoreWork, err := c.runIteration()
+		if c.checkLag(); !hasMoreWork {
+			c.loop.busyTime.Store(0)
+		}
 		switch {
 		case err != nil:
 			return err

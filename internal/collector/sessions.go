@@ -59,13 +59,15 @@ type discoveredController struct {
 	stop      context.CancelFunc
 }
 
-// CheckReady returns nil if the event loop runs, a controller has just proven a quorum of the store, and the certificate has not expired.
+// CheckReady returns nil if the event loop runs and gets CPU time, a controller has just proven a quorum of the store, and the certificate has not expired.
 func (c *Collector) CheckReady(context.Context) error {
 	c.sessions.mutex.Lock()
 	defer c.sessions.mutex.Unlock()
 	switch now := c.now(); {
 	case c.loop.isStuck(now):
 		return errStuckLoop
+	case c.monitor.getSupply() == pb.CPUSupply_cpu_starved:
+		return errStarved
 	case c.sessions.tickTime == 0 || now-c.sessions.tickTime > maxTickAge:
 		return errors.New("waiting for a controller that has a quorum of the store")
 	}
@@ -175,6 +177,7 @@ func (c *Collector) runSession(ctx context.Context, address string, isConfigured
 		c.loop.post(func() { c.engine.HandleControllerMessage(session, receiveTime, message) })
 		if tick := message.GetTick(); tick != nil {
 			hadTick = true
+			c.checkLag()
 			transport.Send(c.buildStatusReport())
 			c.noteTick(tick, address, identity.Name, isConfigured)
 		}
@@ -185,6 +188,7 @@ func (c *Collector) buildStatusReport() *pb.CollectorReport {
 	queuedCount, queueAge := c.engine.MeasureQueue()
 	return &pb.CollectorReport{Status: &pb.CollectorStatus{
 		Address: c.config.Address, RunningTraceCount: uint64(c.engine.CountRunningTraces()), QueuedTraceCount: uint64(queuedCount), QueueAge: durationpb.New(queueAge),
+		CpuSupply: c.monitor.getSupply(),
 	}}
 }
 

@@ -38,10 +38,11 @@ func TestMain(m *testing.M) {
 
 // testCluster is a working directory with an authority, a token file and the nodes' directories.
 type testCluster struct {
-	t           *testing.T
-	directory   string
-	token       string
-	controllers []*testNode
+	collectorCount int
+	t              *testing.T
+	directory      string
+	token          string
+	controllers    []*testNode
 	// program is the hoptrace that commands and nodes run.
 	program string
 }

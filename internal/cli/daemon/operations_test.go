@@ -44,7 +44,8 @@ func (c *testCluster) waitForOutput(commandLine, expectedText string) {
 }
 
 func (c *testCluster) startCollector(arguments ...string) *testNode {
-	collector := c.defineNode("collector", "k0")
+	collector := c.defineNode("collector", fmt.Sprint("k", c.collectorCount))
+	c.collectorCount++
 	collector.launch(append(arguments, "--listen-address", collector.host+":7444")...)
 	waitUntilReady(collector)
 	return collector

@@ -64,7 +64,7 @@ type Engine struct {
 	admission    admissionControl
 	startQueue   startQueue
 	reachability *reachability
-	redials *redialQueue
+	redials      *redialQueue
 }
 
 // New returns an Engine without sessions and traces.

@@ -22,7 +22,7 @@ type testWorld struct {
 	// agents has the switches that accept connections.
 	agents       map[string]*testAgent
 	pendingDials []string
-	dialCount int
+	dialCount    int
 	// isOverloaded leaves input over in each iteration.
 	isOverloaded bool
 }
@@ -43,7 +43,7 @@ type testAgent struct {
 	statusDelay time.Duration
 	statuses    []*pb.HopStatus
 	// With sendsHeartbeats it sends one heartbeatInterval after sendTime, unless it stalls.
-	sendsHeartbeats bool
+	sendsHeartbeats             bool
 	heartbeatInterval, sendTime time.Duration
 }
 
@@ -112,7 +112,9 @@ func newTestWorld(t *testing.T, switchIDs ...string) *testWorld {
 	w := &testWorld{t: t, now: time.Hour, agents: map[string]*testAgent{}}
 	w.Engine = New(Config{
 		Now: func() time.Duration { return w.now }, NewID: rand.New(rand.NewPCG(1, 2)).Uint64,
-		Dial: func(switchID, _ string) { w.pendingDials, w.dialCount = append(w.pendingDials, switchID), w.dialCount+1 },
+		Dial: func(switchID, _ string) {
+			w.pendingDials, w.dialCount = append(w.pendingDials, switchID), w.dialCount+1
+		},
 	})
 	w.directory = &pb.AgentDirectory{Id: 1, Addresses: map[string]string{"host-1": "a", "host-2": "b", "host-3": "c"}}
 	for _, switchID := range switchIDs {

@@ -56,7 +56,7 @@ type failure struct {
 	// neededTime is when a trace last used the switch.
 	neededTime time.Duration
 	// cause is the error of the last attempt, and certificateRefusal the TLS alert in it.
-	cause error
+	cause              error
 	certificateRefusal string
 }
 
@@ -224,7 +224,8 @@ func (r *reachability) probeSuspects() {
 func (r *reachability) probeControl() {
 	isUsable := func(switchID string) bool {
 		l := r.engine.links[switchID]
-		return switchID != "" && r.failures[switchID] == nil && (l == nil || l.isDown())
+		isFree := l == nil || l.isDown() || l.connection != nil && l.unansweredCount == 0
+		return switchID != "" && r.failures[switchID] == nil && isFree && !r.isInFailedZone(switchID)
 	}
 	if r.engine.config.Now()-r.contactTime >= probeInterval+reportInterval || !isUsable(r.controlID) {
 		var firstID, nextID string

@@ -51,7 +51,13 @@ func (s *Service) buildHeartbeat() (heartbeat *pb.ControllerHeartbeat, expiredRu
 			statuses[session.name] = session.status
 		}
 	}
-	heartbeat.Collectors = slices.Collect(maps.Values(statuses))
+	for _, status := range statuses {
+		if ownership.IsStarved(status) {
+			heartbeat.StarvedCollectors = append(heartbeat.StarvedCollectors, status)
+		} else {
+			heartbeat.Collectors = append(heartbeat.Collectors, status)
+		}
+	}
 	return heartbeat, s.membership.TakeExpiredRuns()
 }
 
@@ -102,21 +108,31 @@ func (s *Service) settleClockLocked() bool {
 
 func (s *Service) updateCollectorsLocked() {
 	s.collectors = s.membership.ListCollectors()
-	s.backlog.Store(new(ownership.SumBacklog(s.collectors)))
-	if slices.EqualFunc(s.collectors, s.liveNames, func(collector *pb.CollectorStatus, name string) bool { return collector.GetName() == name }) {
-		return
+	owners := ownership.SelectOwners(s.collectors)
+	s.backlog.Store(new(ownership.SumBacklog(owners)))
+	liveNames, ownerNames := listNames(s.collectors), listNames(owners)
+	if !slices.Equal(liveNames, s.liveNames) || !slices.Equal(ownerNames, s.ownerNames) {
+		s.liveNames, s.ownerNames, s.table = liveNames, ownerNames, ownership.NewTable(ownerNames)
+		s.config.Logger.Info("live collectors changed", "names", liveNames, "owner_names", ownerNames)
 	}
-	s.liveNames = nil
-	for _, collector := range s.collectors {
-		s.liveNames = append(s.liveNames, collector.GetName())
-	}
-	s.table = ownership.NewTable(s.liveNames)
-	s.config.Logger.Info("live collectors changed", "names", s.liveNames)
 	for _, session := range s.sessions {
-		if session.subscription != nil && session.subscription.SetLiveNames(s.liveNames) {
+		if session.subscription != nil && session.updateRankingLocked() {
 			s.noteAllTracesLocked(session)
 		}
 	}
+}
+
+func listNames(collectors []*pb.CollectorStatus) (names []string) {
+	for _, collector := range collectors {
+		names = append(names, collector.GetName())
+	}
+	return names
+}
+
+// updateRankingLocked reports whether the ranking of the subscription of c has changed.
+func (c *session) updateRankingLocked() bool {
+	c.subscription.SetStarved(ownership.IsStarved(c.status))
+	return c.subscription.SetLiveNames(c.service.ownerNames)
 }
 
 func (s *Service) noteAllTracesLocked(session *session) {
@@ -139,7 +155,7 @@ func (s *Service) sendTicksLocked() {
 			session.unansweredCount < ownership.MaxUnansweredTickCount
 		session.unansweredCount++
 		message := session.getMessageLocked()
-		message.Tick = &pb.Tick{ControllerAddresses: addresses, IsPreferred: isPreferred, OwnerCount: uint32(len(s.liveNames))}
+		message.Tick = &pb.Tick{ControllerAddresses: addresses, IsPreferred: isPreferred, OwnerCount: uint32(len(s.ownerNames))}
 		if session.subscription != nil && outages != nil {
 			message.Outages = outages.GetList(session.name)
 		}

@@ -52,8 +52,9 @@ func (c *session) subscribe(request *pb.AssignmentRequest) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	c.subscription = ownership.NewSubscription(c.name, s.liveNames, request)
+	c.subscription = ownership.NewSubscription(c.name, s.ownerNames, request)
 	c.directoryRequest.Store(&directoryRequest{request.GetDirectoryId(), request.GetAcceptsPartialDirectory()})
+	c.updateRankingLocked()
 	c.getMessageLocked().Outages = s.refreshOutagesLocked().GetList(c.name)
 	s.noteAllTracesLocked(c)
 	return nil

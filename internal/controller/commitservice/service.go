@@ -73,12 +73,12 @@ type Service struct {
 	isClockSettled  bool
 	collectors      []*pb.CollectorStatus
 	heartbeatError  error
-	// table ranks liveNames, the names of collectors.
-	liveNames []string
-	table     *ownership.Table
-	health    *ownership.SwitchHealth
-	notices   map[mark.Tag][]*pb.Uncertainty
-	sessions  []*session
+	// liveNames are the names of collectors. table ranks ownerNames, those of them that own traces.
+	liveNames, ownerNames []string
+	table                 *ownership.Table
+	health                *ownership.SwitchHealth
+	notices               map[mark.Tag][]*pb.Uncertainty
+	sessions              []*session
 	// reportBudgets has the bytes that each collector with a session may still send, by its name.
 	reportBudgets map[string]*semaphore.Weighted
 }

@@ -86,6 +86,7 @@ type testCollector struct {
 	t          *testing.T
 	connection *wire.Conn
 	isSilent   atomic.Bool
+	cpuSupply  atomic.Int32
 
 	mutex           sync.Mutex // Guards the fields below.
 	assignments     map[uint64]*pb.Assignment
@@ -115,7 +116,7 @@ func (c *testCollector) send(report *pb.CollectorReport) {
 func (c *testCollector) receiveMessages() {
 	for message := new(pb.ControllerMessage); c.connection.Receive(message) == nil; message = new(pb.ControllerMessage) {
 		if message.GetTick() != nil && !c.isSilent.Load() {
-			_ = c.connection.Send(&pb.CollectorReport{Status: &pb.CollectorStatus{}}) // The next Receive fails too.
+			_ = c.connection.Send(&pb.CollectorReport{Status: &pb.CollectorStatus{CpuSupply: pb.CPUSupply(c.cpuSupply.Load())}}) // The next Receive fails too.
 		}
 		c.mutex.Lock()
 		for _, assignment := range message.GetAssignments() {
@@ -289,6 +290,33 @@ func TestCollectorsGetOnlyTheirOwnTracesAndThoseOfASilentOne(t *testing.T) {
 	second.waitForVersion(tags["a"][0], 0)
 	controllers[1].stop()
 	controllers[0].waitForCollectors("a")
+}
+
+func TestStarvedCollectorLosesItsTracesUnlessAllAreSlow(t *testing.T) {
+	t.Parallel()
+	_, client := storetest.StartServer(t, storetest.NewConfig(t))
+	controllers := []*testController{startController(t, storetest.Open(t, client), "c0", 0), startController(t, storetest.Open(t, client), "c1", 0)}
+	first, second := controllers[0].connectCollector("a", &pb.AssignmentRequest{}), controllers[1].connectCollector("b", &pb.AssignmentRequest{})
+	table, counts := ownership.NewTable([]string{"a", "b"}), map[string]int{}
+	for len(counts) < 2 {
+		counts[table.GetDrivers(mark.Tag(controllers[0].createTrace(0).GetTag()))[0]]++
+	}
+	for _, step := range []struct {
+		firstSupply, secondSupply pb.CPUSupply
+		firstCount, secondCount   int
+	}{
+		{pb.CPUSupply_cpu_sufficient, pb.CPUSupply_cpu_sufficient, counts["a"], counts["b"]},
+		{pb.CPUSupply_cpu_starved, pb.CPUSupply_cpu_sufficient, 0, counts["a"] + counts["b"]},
+		{pb.CPUSupply_cpu_starved, pb.CPUSupply_cpu_constrained, counts["a"], counts["b"]},
+		{pb.CPUSupply_cpu_sufficient, pb.CPUSupply_cpu_starved, counts["a"] + counts["b"], 0},
+		{pb.CPUSupply_cpu_starved, pb.CPUSupply_cpu_starved, counts["a"], counts["b"]},
+	} {
+		first.cpuSupply.Store(int32(step.firstSupply))
+		second.cpuSupply.Store(int32(step.secondSupply))
+		first.waitUntil(fmt.Sprintf("a holds its traces of %+v", step), func() bool { return len(first.assignments) == step.firstCount })
+		second.waitUntil(fmt.Sprintf("b holds its traces of %+v", step), func() bool { return len(second.assignments) == step.secondCount })
+	}
+	controllers[0].waitForCollectors("a", "b")
 }
 
 // openBlockableStore starts a store whose requests wait while outage is locked.

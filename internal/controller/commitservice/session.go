@@ -154,7 +154,10 @@ func (c *session) readReports(connection net.Conn, proposals chan<- *receivedRep
 
 // copyStatus returns the known fields of status, so that a collector cannot add others to the heartbeats.
 func copyStatus(name string, status *pb.CollectorStatus) *pb.CollectorStatus {
-	copied := &pb.CollectorStatus{Name: name, Address: status.GetAddress(), RunningTraceCount: status.GetRunningTraceCount(), QueuedTraceCount: status.GetQueuedTraceCount()}
+	copied := &pb.CollectorStatus{
+		Name: name, Address: status.GetAddress(), RunningTraceCount: status.GetRunningTraceCount(), QueuedTraceCount: status.GetQueuedTraceCount(),
+		CpuSupply: status.GetCpuSupply(),
+	}
 	if age := status.GetQueueAge().AsDuration(); age > 0 {
 		copied.QueueAge = durationpb.New(age)
 	}

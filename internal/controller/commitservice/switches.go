@@ -78,7 +78,7 @@ func (s *Service) ListNotices(tag mark.Tag) []*pb.Uncertainty {
 // refreshOutagesLocked returns the lists for the collectors, and updates the notices.
 func (s *Service) refreshOutagesLocked() *ownership.OutageShares {
 	now := s.now()
-	shares := s.health.ShareOutages(now, s.liveNames)
+	shares := s.health.ShareOutages(now, s.ownerNames)
 	s.notices = map[mark.Tag][]*pb.Uncertainty{}
 	for _, outage := range shares.All {
 		if !s.isListedLocked(now, outage) {

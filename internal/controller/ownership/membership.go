@@ -19,6 +19,8 @@ const (
 	// without one from it.
 	deadHeartbeatCount    = 5
 	removalHeartbeatCount = 240
+	// maxLoadFactor bounds the growth of a collector's share when starved ones lose theirs.
+	maxLoadFactor = 3
 )
 
 // Membership is one controller's view of the live controllers and collectors. A collector is live while the latest
@@ -83,11 +85,33 @@ func (m *Membership) listLiveRuns() []*controllerRun {
 
 // ListCollectors returns the live collectors, ordered by name. The caller must not modify them.
 func (m *Membership) ListCollectors() (collectors []*pb.CollectorStatus) {
+	var starved []*pb.CollectorStatus
 	for _, run := range m.listLiveRuns() {
-		collectors = append(collectors, run.heartbeat.GetCollectors()...)
+		collectors, starved = append(collectors, run.heartbeat.GetCollectors()...), append(starved, run.heartbeat.GetStarvedCollectors()...)
 	}
+	collectors = append(collectors, starved...) // A collector is starved only if every controller that lists it says so.
 	slices.SortStableFunc(collectors, func(a, b *pb.CollectorStatus) int { return strings.Compare(a.GetName(), b.GetName()) })
 	return slices.CompactFunc(collectors, func(a, b *pb.CollectorStatus) bool { return a.GetName() == b.GetName() })
+}
+
+// IsStarved reports whether the collector with status has too little CPU time to drive traces.
+func IsStarved(status *pb.CollectorStatus) bool {
+	return status.GetCpuSupply() == pb.CPUSupply_cpu_starved
+}
+
+// SelectOwners returns those of the live collectors that own traces. The starved ones do only if the others could not
+// take their work, so collectors that are all slow keep their shares. See journal/slow-collectors.md.
+func SelectOwners(collectors []*pb.CollectorStatus) []*pb.CollectorStatus {
+	sufficientCount := 0
+	for _, collector := range collectors {
+		if collector.GetCpuSupply() == pb.CPUSupply_cpu_sufficient {
+			sufficientCount++
+		}
+	}
+	if maxLoadFactor*sufficientCount < len(collectors) {
+		return collectors
+	}
+	return slices.DeleteFunc(slices.Clone(collectors), IsStarved)
 }
 
 // GetControllerAddresses returns the address of each live controller that serves collectors, by name.

@@ -27,7 +27,9 @@ type Trace struct {
 type Subscription struct {
 	name  string
 	table *Table
-	held  map[mark.Tag]heldTrace
+	// isStarved is set while the subscriber says that it has too little CPU time.
+	isStarved bool
+	held      map[mark.Tag]heldTrace
 	// changedTags has the members of isChanged in the order of their first change.
 	changedTags []mark.Tag
 	isChanged   map[mark.Tag]bool
@@ -55,13 +57,24 @@ func NewSubscription(name string, liveNames []string, request *pb.AssignmentRequ
 	return s
 }
 
-// SetLiveNames reports whether the ranking has changed. The caller must then pass every active trace to NoteRanking.
-// The subscriber always counts as live: one that was only slow keeps its tracers, and the records that they hold.
+// SetLiveNames takes the owners, and reports whether the ranking has changed. The caller must then pass every active
+// trace to NoteRanking. The subscriber counts as an owner unless it is starved and there are others: one that has only missed
+// some ticks keeps its tracers, and the records that they hold.
 func (s *Subscription) SetLiveNames(liveNames []string) (hasChanged bool) {
-	previous := s.table
-	s.table = NewTable(append(slices.Clip(liveNames), s.name))
-	return previous == nil || !slices.Equal(previous.names, s.table.names)
+	names := slices.Clone(liveNames)
+	if !s.isStarved || len(names) == 0 {
+		names = append(names, s.name)
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	if hasChanged = s.table == nil || !slices.Equal(s.table.names, names); hasChanged {
+		s.table = NewTable(names)
+	}
+	return hasChanged
 }
+
+// SetStarved takes effect with the next call of SetLiveNames.
+func (s *Subscription) SetStarved(isStarved bool) { s.isStarved = isStarved }
 
 func (s *Subscription) isAssigned(tag mark.Tag, trace *Trace) bool {
 	drivers := s.table.GetDrivers(tag)
