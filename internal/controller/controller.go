@@ -95,6 +95,7 @@ func New(config Config) (*Controller, error) {
 	c.commits = commitservice.New(commitservice.Config{
 		Store: config.Store, Running: c.running, Name: config.Name, Address: config.StoreAddress, SwitchDownAfter: config.SwitchDownAfter,
 		ListMemberNames: config.ListMemberNames, Credentials: config.Credentials, GetWallTime: config.GetWallTime, Logger: config.Logger, Registerer: config.Registerer,
+		SwitchMarkBudget: float64(config.Limits.MaxSwitchMarksPerSecond),
 	})
 	c.metrics = newMetrics(c)
 	return c, nil

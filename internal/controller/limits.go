@@ -8,6 +8,9 @@ import (
 	"github.com/curiocloud/hoptrace/mark"
 )
 
+// minSwitchMarksPerSecond leaves each of many collectors a share at which a sample is not sparse.
+const minSwitchMarksPerSecond = 100
+
 // Limits are the operator's settings for traces.
 type Limits struct {
 	MaxPacketCap      uint32
@@ -21,6 +24,8 @@ type Limits struct {
 	// The most traces without a verdict, in all and of one tenant.
 	MaxRunningTraces          int
 	MaxRunningTracesPerTenant int
+	// MaxSwitchMarksPerSecond is the budget of each switch, for which batch traces are paused.
+	MaxSwitchMarksPerSecond int
 }
 
 // DefaultLimits returns the limits that apply unless the operator sets others.
@@ -28,7 +33,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		MaxPacketCap: 1000, MaxMarksPerSecond: 1000, MaxWindow: time.Hour, MaxDeadline: 65 * time.Minute,
 		TransitBound: time.Second, AttachmentPeriod: 10 * time.Minute,
-		MaxRunningTraces: 100000, MaxRunningTracesPerTenant: 5000,
+		MaxRunningTraces: 100000, MaxRunningTracesPerTenant: 5000, MaxSwitchMarksPerSecond: 20000,
 	}
 }
 
@@ -51,6 +56,8 @@ func (l Limits) Validate() error {
 		return fmt.Errorf("the maximum of running traces is %d, expected 1 or more", l.MaxRunningTraces)
 	case l.MaxRunningTracesPerTenant <= 0:
 		return fmt.Errorf("the maximum of running traces per tenant is %d, expected 1 or more", l.MaxRunningTracesPerTenant)
+	case l.MaxSwitchMarksPerSecond < minSwitchMarksPerSecond:
+		return fmt.Errorf("the maximum marks per second of a switch is %d, expected %d or more", l.MaxSwitchMarksPerSecond, minSwitchMarksPerSecond)
 	}
 	return nil
 }

@@ -67,6 +67,7 @@ func (o *controllerOptions) register(command *cobra.Command) {
 	flags.IntVar(&o.limits.MaxRunningTracesPerTenant, "max-running-traces-per-tenant", defaults.MaxRunningTracesPerTenant, "most traces without a verdict for one tenant")
 	flags.DurationVar(&o.limits.TransitBound, "transit-bound", defaults.TransitBound, "usual limit on a link's delay; a verdict assumes delivery within it plus 4s, or never")
 	flags.DurationVar(&o.limits.AttachmentPeriod, "attachment-period", defaults.AttachmentPeriod, "how long late records are attached after a verdict")
+	flags.IntVar(&o.limits.MaxSwitchMarksPerSecond, "max-switch-marks-per-second", defaults.MaxSwitchMarksPerSecond, "marked packets a second that one switch may get; batch traces wait for it")
 	flags.DurationVar(&o.switchDownAfter, "switch-down-after", ownership.DefaultSwitchDownAfter, "how long every attempt to reach a switch must fail before traces stop waiting for it")
 
 	requireFlags(command, "api-address", "data-directory")

@@ -55,6 +55,8 @@ type controllers struct {
 	reportBytes int
 	// ownerCount is that of the latest tick that had one.
 	ownerCount uint32
+	// switchMarkBudget is that of the primary.
+	switchMarkBudget float64
 }
 
 // OpenSession adds a connection to the controller called name.
@@ -91,6 +93,9 @@ func (e *Engine) HandleControllerMessage(session *Session, receiveTime time.Dura
 	session.clock.AddReading(receiveTime, time.Duration(message.GetSendTime()))
 	if tick := message.GetTick(); tick != nil {
 		c.ownerCount = cmp.Or(tick.GetOwnerCount(), c.ownerCount)
+		if session == c.primary || c.primary == nil {
+			c.switchMarkBudget = cmp.Or(tick.GetSwitchMarkBudget(), c.switchMarkBudget)
+		}
 		session.aloneTickCount++
 		if session.preferredCount++; !tick.GetIsPreferred() {
 			session.preferredCount = 0

@@ -35,12 +35,16 @@ type driver struct {
 	// panicText is set from a panic in advance until the driver is stopped in the same iteration.
 	panicText string
 	// pending is the tracer's write, until its result is passed to the tracer.
-	pending   *pendingCommit
-	grants    grantRelay
-	timer     *timer
-	links     []*link
-	demand    tracer.Demand
-	isRunning bool // The trace is counted as having no verdict.
+	pending *pendingCommit
+	grants  grantRelay
+	timer   *timer
+	links   []*link
+	demand  tracer.Demand
+	// reservation, unless it is nil, is for markDemand. isHeld is set while the trace has to pause for lack of one.
+	markDemand  tracer.MarkDemand
+	reservation *markReservation
+	isHeld      bool
+	isRunning   bool // The trace is counted as having no verdict.
 }
 
 type pendingCommit struct {
@@ -141,6 +145,7 @@ func (d *driver) performActions() {
 		d.stop()
 	} else {
 		e.loop.setTimer(d.timer, actions.WakeTime)
+		d.updateReservation(d.tracer.GetMarkDemand())
 		e.admission.setDemand(d, d.tracer.GetDemand())
 	}
 }
@@ -159,6 +164,7 @@ func (d *driver) stop() {
 		handle(nil)
 	}
 	d.timer.stop()
+	d.updateReservation(tracer.MarkDemand{})
 	d.addBatchBytes(-d.batchBytes)
 	d.setRunning(false)
 	d.engine.driverCount--

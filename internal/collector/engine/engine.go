@@ -63,6 +63,7 @@ type Engine struct {
 	roundTrips   fleetRoundTrips
 	admission    admissionControl
 	startQueue   startQueue
+	budgets      markBudgets
 	reachability *reachability
 	redials      *redialQueue
 }
@@ -71,7 +72,8 @@ type Engine struct {
 func New(config Config) *Engine {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{config: config, traces: map[mark.Tag]*assignedTrace{}, links: map[string]*link{}}
-	e.metrics = newMetrics(config.Registerer, &e.runningCount, &e.startQueue.waitingCount)
+	e.metrics = newMetrics(config.Registerer, &e.runningCount, &e.startQueue.waitingCount, &e.budgets.waitCount)
+	e.budgets.switches = map[string]*switchBudget{}
 	e.startQueue.limit = minIdleLimit
 	e.admission.budget = cmp.Or(config.RecordBudget, defaultRecordBudget)
 	e.reachability, e.redials = newReachability(e), newRedialQueue(e)
@@ -84,7 +86,7 @@ func (e *Engine) CountRunningTraces() int { return int(e.runningCount.Load()) }
 
 // GetWakeTime returns when to call RunIteration if nothing is passed in first, or tracer.Never.
 func (e *Engine) GetWakeTime() time.Duration {
-	if e.loop.hasWork() {
+	if e.loop.hasWork() || len(e.budgets.released.items) > 0 {
 		return e.config.Now()
 	}
 	return min(e.loop.timers.PeekTime(), tracer.Never)
@@ -111,6 +113,7 @@ func (e *Engine) RunIteration(hasMoreInput bool) (hasMoreWork bool) {
 		hasMoreInput = hasMoreInput || l.input.HasMore
 		l.dispatchReports()
 	})
+	e.resumeHeldTraces()
 	e.admission.admitTraces((*driver).admit)
 	e.advanceDrivers(&loop.interactiveWork, startTime, tracer.Never, hasMoreInput)
 	e.advanceDrivers(&loop.batchClassWork, startTime, max(now()-startTime, minYieldingTimeSlice), hasMoreInput)

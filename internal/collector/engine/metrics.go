@@ -21,7 +21,7 @@ type metrics struct {
 	refusedReports, refusedWrites  prometheus.Counter
 }
 
-func newMetrics(registerer prometheus.Registerer, runningCount, queuedCount *atomic.Int64) *metrics {
+func newMetrics(registerer prometheus.Registerer, runningCount, queuedCount, heldCount *atomic.Int64) *metrics {
 	factory := promauto.With(registerer)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
@@ -31,6 +31,7 @@ func newMetrics(registerer prometheus.Registerer, runningCount, queuedCount *ato
 	}
 	addGauge("running_traces", "Traces without a verdict that this collector drives.", runningCount)
 	addGauge("queued_traces", "Traces that wait for their start, because this collector or its switches are overloaded.", queuedCount)
+	addGauge("held_traces", "Running batch traces that are paused, because a switch of their path has no budget of marked packets left.", heldCount)
 	m := &metrics{
 		verdicts: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: metricPrefix + "verdicts_total", Help: "Verdicts that this collector committed.",

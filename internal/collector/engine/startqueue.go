@@ -69,12 +69,15 @@ func (q *startQueue) endPeriod(roundTrip time.Duration, runningCount int) {
 	}
 }
 
-// MeasureQueue returns the number of queued traces, and for how long the next to start has waited. It is safe for concurrent use.
+// MeasureQueue returns the number of traces that wait for their start or for the budget of a switch, and for how long the
+// first has waited. It is safe for concurrent use.
 func (e *Engine) MeasureQueue() (queuedCount int, age time.Duration) {
-	if queuedCount = int(e.startQueue.waitingCount.Load()); queuedCount == 0 {
-		return 0, 0
+	for _, queue := range [][2]*atomic.Int64{{&e.startQueue.waitingCount, &e.startQueue.firstQueueTime}, {&e.budgets.waitCount, &e.budgets.firstWaitTime}} {
+		if count, firstTime := queue[0].Load(), queue[1].Load(); count > 0 {
+			queuedCount, age = queuedCount+int(count), max(age, e.config.Now()-time.Duration(firstTime))
+		}
 	}
-	return queuedCount, e.config.Now() - time.Duration(e.startQueue.firstQueueTime.Load())
+	return queuedCount, age
 }
 
 // hasRoomFor reports whether the limit allows trace to start.

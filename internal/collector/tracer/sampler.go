@@ -160,7 +160,11 @@ func (t *Tracer) paceOrigins() {
 			l.isAcknowledged = true
 		}
 		t.updateMarginPause(o)
-		switch desired := t.chooseLimit(o, keepsProbes); {
+		desired := t.chooseLimit(o, keepsProbes)
+		if t.budget.isHeld {
+			desired = min(desired, t.computeHeldLimit())
+		}
+		switch {
 		case desired != l.desired:
 			l.request(desired)
 		case !l.isAcknowledged || o.sampler == nil || o.sampler.GetMarkLimit() >= desired:

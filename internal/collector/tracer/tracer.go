@@ -130,6 +130,7 @@ type Tracer struct {
 	ending     ending
 	attachment attachment
 	admission  admission
+	budget     markBudget
 	refusals   refusals
 
 	ownerLookup ownerLookup
@@ -296,6 +297,7 @@ func (t *Tracer) Advance(now time.Duration) Actions {
 	}
 	t.claimDepartures()
 	t.updateAdmission()
+	t.updateMarkDemand()
 	for _, s := range t.sessions {
 		t.sendRequests(s)
 	}

@@ -155,7 +155,7 @@ func (s *Service) sendTicksLocked() {
 			session.unansweredCount < ownership.MaxUnansweredTickCount
 		session.unansweredCount++
 		message := session.getMessageLocked()
-		message.Tick = &pb.Tick{ControllerAddresses: addresses, IsPreferred: isPreferred, OwnerCount: uint32(len(s.ownerNames))}
+		message.Tick = &pb.Tick{ControllerAddresses: addresses, IsPreferred: isPreferred, OwnerCount: uint32(len(s.ownerNames)), SwitchMarkBudget: s.config.SwitchMarkBudget}
 		if session.subscription != nil && outages != nil {
 			message.Outages = outages.GetList(session.name)
 		}

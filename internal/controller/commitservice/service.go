@@ -37,6 +37,8 @@ type Config struct {
 	Name, Address string
 	// SwitchDownAfter defaults to ownership.DefaultSwitchDownAfter.
 	SwitchDownAfter time.Duration
+	// SwitchMarkBudget is Tick.switch_mark_budget.
+	SwitchMarkBudget float64
 	// ListMemberNames returns the controllers that belong to the cluster. It is nil with an external store.
 	ListMemberNames func() []string
 	// Credentials sign grants and verify receipts.

@@ -97,7 +97,7 @@ func (c *controller) runHeartbeat() {
 	c.availability.AddOwnHeartbeat(w.clock.now, len(c.liveNames) > 0)
 	for _, s := range c.sessions {
 		s.unansweredCount++
-		message := &pb.ControllerMessage{Tick: &pb.Tick{OwnerCount: uint32(len(c.liveNames))}}
+		message := &pb.ControllerMessage{Tick: &pb.Tick{OwnerCount: uint32(len(c.liveNames)), SwitchMarkBudget: w.schedule.SwitchMarkBudget}}
 		if heartbeat.GetSequence()%outageTickCount == 0 {
 			message.Outages = c.health.ShareOutages(w.clock.now, c.liveNames).GetList(s.process.name)
 		}

@@ -30,6 +30,8 @@ type Schedule struct {
 	CollectorCount int           `json:"collector_count"`
 	// OmitsFailoverGroups makes each hinted switch between a flow's ends count as a standby of the others, as in an inventory without failover_group.
 	OmitsFailoverGroups bool `json:"omits_failover_groups,omitempty"`
+	// SwitchMarkBudget, if set, is the marks a second for which batch traces wait at each switch.
+	SwitchMarkBudget float64 `json:"switch_mark_budget,omitempty"`
 	// RecordLimit, if set, bounds the records from each hop of a trace that has not been admitted.
 	RecordLimit uint32 `json:"record_limit,omitempty"`
 
@@ -115,6 +117,7 @@ type Trace struct {
 	TraceReplies   bool          `json:"trace_replies,omitempty"`
 	Probe          bool          `json:"probe,omitempty"`
 	WaitForLoss    bool          `json:"wait_for_loss,omitempty"`
+	IsBatch        bool          `json:"is_batch,omitempty"`
 	HintSwitchIDs  []string      `json:"hint_switch_ids,omitempty"`
 	// A client cancels the trace at CancelTime, and asks for its progress at WatchTime, unless they are 0.
 	CancelTime time.Duration `json:"cancel_time,omitempty"`

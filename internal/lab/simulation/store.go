@@ -60,7 +60,7 @@ func (w *world) addTrace(trace *Trace, f *runningFlow) {
 			Tag: trace.Tag, HintSwitchIds: trace.HintSwitchIDs, PacketCap: trace.PacketCap, MarksPerSecond: trace.MarksPerSecond,
 			Window: request.GetWindow(), Deadline: request.GetDeadline(), TransitBound: durationpb.New(w.schedule.TransitBound),
 			AttachmentPeriod: durationpb.New(attachmentPeriod), TraceReplies: trace.TraceReplies, Probe: trace.Probe,
-			WaitsForLoss: trace.WaitForLoss,
+			WaitsForLoss: trace.WaitForLoss, IsBatch: trace.IsBatch,
 		},
 	}
 	originIDs := f.Route[0].SwitchIDs

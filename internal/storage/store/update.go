@@ -185,7 +185,7 @@ func (s *Store) buildWrite(ctx context.Context, change *traceChange) (*write, er
 		}
 		change.addValue(layout.FormatTagKey(layout.VerdictPrefix, change.tag), []byte(layout.EncodeMessage(change.verdict)))
 	}
-	priority := updatePriority
+	priority := updatePriority.forClass(change.previous.Plan)
 	if change.previous.State.GetDecided() {
 		priority = backgroundPriority
 	}

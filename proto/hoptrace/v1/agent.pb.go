@@ -29,8 +29,11 @@ type CollectorMessage struct {
 	// When the collector sent the message, counted from the start of the connection. The leases of a message that has
 	// waited in the network or a socket are shorter by that wait.
 	ConnectionAge *int64 `protobuf:"varint,4,opt,name=connection_age,json=connectionAge,proto3,oneof" json:"connection_age,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Unless it is 0, the agent sends a heartbeat whenever it has sent nothing for this long, until a message has another value.
+	// A heartbeat is a HopStatus without any field. An agent of 0.3.0 sends none.
+	HeartbeatInterval *int64 `protobuf:"varint,160,opt,name=heartbeat_interval,json=heartbeatInterval,proto3,oneof" json:"heartbeat_interval,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CollectorMessage) Reset() {
@@ -87,6 +90,13 @@ func (x *CollectorMessage) GetReleases() []*Release {
 func (x *CollectorMessage) GetConnectionAge() int64 {
 	if x != nil && x.ConnectionAge != nil {
 		return *x.ConnectionAge
+	}
+	return 0
+}
+
+func (x *CollectorMessage) GetHeartbeatInterval() int64 {
+	if x != nil && x.HeartbeatInterval != nil {
+		return *x.HeartbeatInterval
 	}
 	return 0
 }
@@ -1843,15 +1853,17 @@ var File_hoptrace_v1_agent_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x17hoptrace/v1/agent.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\x1a\x18hoptrace/v1/signed.proto\"\xe9\x01\n" +
+	"\x17hoptrace/v1/agent.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\x1a\x18hoptrace/v1/signed.proto\"\xb5\x02\n" +
 	"\x10CollectorMessage\x126\n" +
 	"\n" +
 	"subscribes\x18\x01 \x03(\v2\x16.hoptrace.v1.SubscribeR\n" +
 	"subscribes\x12,\n" +
 	"\afetches\x18\x02 \x03(\v2\x12.hoptrace.v1.FetchR\afetches\x120\n" +
 	"\breleases\x18\x03 \x03(\v2\x14.hoptrace.v1.ReleaseR\breleases\x12*\n" +
-	"\x0econnection_age\x18\x04 \x01(\x03H\x00R\rconnectionAge\x88\x01\x01B\x11\n" +
-	"\x0f_connection_age\"v\n" +
+	"\x0econnection_age\x18\x04 \x01(\x03H\x00R\rconnectionAge\x88\x01\x01\x123\n" +
+	"\x12heartbeat_interval\x18\xa0\x01 \x01(\x03H\x01R\x11heartbeatInterval\x88\x01\x01B\x11\n" +
+	"\x0f_connection_ageB\x15\n" +
+	"\x13_heartbeat_interval\"v\n" +
 	"\fAgentMessage\x122\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x16.hoptrace.v1.HopStatusR\bstatuses\x122\n" +
 	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\"\xb9\x06\n" +

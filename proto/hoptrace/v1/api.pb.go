@@ -246,6 +246,58 @@ func (CauseSymptom) EnumDescriptor() ([]byte, []int) {
 	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{3}
 }
 
+// CPUSupply is how much CPU time a collector gets when it needs some. It is measured once its event loop has fallen behind.
+type CPUSupply int32
+
+const (
+	CPUSupply_cpu_sufficient CPUSupply = 0
+	// Less than half of a core.
+	CPUSupply_cpu_constrained CPUSupply = 1
+	// Less than 15% of a core. The collector owns no trace while a third of the collectors have cpu_sufficient.
+	CPUSupply_cpu_starved CPUSupply = 2
+)
+
+// Enum value maps for CPUSupply.
+var (
+	CPUSupply_name = map[int32]string{
+		0: "cpu_sufficient",
+		1: "cpu_constrained",
+		2: "cpu_starved",
+	}
+	CPUSupply_value = map[string]int32{
+		"cpu_sufficient":  0,
+		"cpu_constrained": 1,
+		"cpu_starved":     2,
+	}
+)
+
+func (x CPUSupply) Enum() *CPUSupply {
+	p := new(CPUSupply)
+	*p = x
+	return p
+}
+
+func (x CPUSupply) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CPUSupply) Descriptor() protoreflect.EnumDescriptor {
+	return file_hoptrace_v1_api_proto_enumTypes[4].Descriptor()
+}
+
+func (CPUSupply) Type() protoreflect.EnumType {
+	return &file_hoptrace_v1_api_proto_enumTypes[4]
+}
+
+func (x CPUSupply) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CPUSupply.Descriptor instead.
+func (CPUSupply) EnumDescriptor() ([]byte, []int) {
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{4}
+}
+
 // TraceRequest describes a trace. Unset limits take the controller's defaults.
 type TraceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2258,9 +2310,10 @@ type CollectorStatus struct {
 	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address           string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	RunningTraceCount uint64                 `protobuf:"varint,3,opt,name=running_trace_count,json=runningTraceCount,proto3" json:"running_trace_count,omitempty"`
-	// The traces that wait for their start, and for how long the first of them has waited.
+	// The traces that wait for their start or, while they run, for the budget of a switch; and for how long the first of them has waited.
 	QueuedTraceCount uint64               `protobuf:"varint,160,opt,name=queued_trace_count,json=queuedTraceCount,proto3" json:"queued_trace_count,omitempty"`
 	QueueAge         *durationpb.Duration `protobuf:"bytes,161,opt,name=queue_age,json=queueAge,proto3" json:"queue_age,omitempty"`
+	CpuSupply        CPUSupply            `protobuf:"varint,162,opt,name=cpu_supply,json=cpuSupply,proto3,enum=hoptrace.v1.CPUSupply" json:"cpu_supply,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2328,6 +2381,13 @@ func (x *CollectorStatus) GetQueueAge() *durationpb.Duration {
 		return x.QueueAge
 	}
 	return nil
+}
+
+func (x *CollectorStatus) GetCpuSupply() CPUSupply {
+	if x != nil {
+		return x.CpuSupply
+	}
+	return CPUSupply_cpu_sufficient
 }
 
 var File_hoptrace_v1_api_proto protoreflect.FileDescriptor
@@ -2519,13 +2579,15 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
 	"\treachable\x18\x03 \x01(\bR\treachable\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\bR\x06leader\x12\x18\n" +
-	"\alearner\x18\x05 \x01(\bR\alearner\"\xd7\x01\n" +
+	"\alearner\x18\x05 \x01(\bR\alearner\"\x8f\x02\n" +
 	"\x0fCollectorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12.\n" +
 	"\x13running_trace_count\x18\x03 \x01(\x04R\x11runningTraceCount\x12-\n" +
 	"\x12queued_trace_count\x18\xa0\x01 \x01(\x04R\x10queuedTraceCount\x127\n" +
-	"\tqueue_age\x18\xa1\x01 \x01(\v2\x19.google.protobuf.DurationR\bqueueAge*O\n" +
+	"\tqueue_age\x18\xa1\x01 \x01(\v2\x19.google.protobuf.DurationR\bqueueAge\x126\n" +
+	"\n" +
+	"cpu_supply\x18\xa2\x01 \x01(\x0e2\x16.hoptrace.v1.CPUSupplyR\tcpuSupply*O\n" +
 	"\n" +
 	"Directions\x12\x1a\n" +
 	"\x16directions_unspecified\x10\x00\x12\x13\n" +
@@ -2553,7 +2615,11 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x19cause_symptom_unspecified\x10\x00\x12\x12\n" +
 	"\x0esymptom_outage\x10\x01\x12\x15\n" +
 	"\x11symptom_link_loss\x10\x02\x12\x14\n" +
-	"\x10symptom_hop_loss\x10\x032\xbf\x04\n" +
+	"\x10symptom_hop_loss\x10\x03*E\n" +
+	"\tCPUSupply\x12\x12\n" +
+	"\x0ecpu_sufficient\x10\x00\x12\x13\n" +
+	"\x0fcpu_constrained\x10\x01\x12\x0f\n" +
+	"\vcpu_starved\x10\x022\xbf\x04\n" +
 	"\fTraceService\x12P\n" +
 	"\vCreateTrace\x12\x1f.hoptrace.v1.CreateTraceRequest\x1a .hoptrace.v1.CreateTraceResponse\x12G\n" +
 	"\bGetTrace\x12\x1c.hoptrace.v1.GetTraceRequest\x1a\x1d.hoptrace.v1.GetTraceResponse\x12M\n" +
@@ -2577,119 +2643,121 @@ func file_hoptrace_v1_api_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_api_proto_rawDescData
 }
 
-var file_hoptrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_hoptrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_hoptrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_hoptrace_v1_api_proto_goTypes = []any{
 	(Directions)(0),               // 0: hoptrace.v1.Directions
 	(EarlierAttempts)(0),          // 1: hoptrace.v1.EarlierAttempts
 	(CauseScope)(0),               // 2: hoptrace.v1.CauseScope
 	(CauseSymptom)(0),             // 3: hoptrace.v1.CauseSymptom
-	(*TraceRequest)(nil),          // 4: hoptrace.v1.TraceRequest
-	(*Trace)(nil),                 // 5: hoptrace.v1.Trace
-	(*Wording)(nil),               // 6: hoptrace.v1.Wording
-	(*RuleOwner)(nil),             // 7: hoptrace.v1.RuleOwner
-	(*CreateTraceRequest)(nil),    // 8: hoptrace.v1.CreateTraceRequest
-	(*CreateTraceResponse)(nil),   // 9: hoptrace.v1.CreateTraceResponse
-	(*GetTraceRequest)(nil),       // 10: hoptrace.v1.GetTraceRequest
-	(*GetTraceResponse)(nil),      // 11: hoptrace.v1.GetTraceResponse
-	(*ListTracesRequest)(nil),     // 12: hoptrace.v1.ListTracesRequest
-	(*ListTracesResponse)(nil),    // 13: hoptrace.v1.ListTracesResponse
-	(*WatchTraceRequest)(nil),     // 14: hoptrace.v1.WatchTraceRequest
-	(*WatchTraceResponse)(nil),    // 15: hoptrace.v1.WatchTraceResponse
-	(*CancelTraceRequest)(nil),    // 16: hoptrace.v1.CancelTraceRequest
-	(*CancelTraceResponse)(nil),   // 17: hoptrace.v1.CancelTraceResponse
-	(*ListIncidentsRequest)(nil),  // 18: hoptrace.v1.ListIncidentsRequest
-	(*ListIncidentsResponse)(nil), // 19: hoptrace.v1.ListIncidentsResponse
-	(*Incident)(nil),              // 20: hoptrace.v1.Incident
-	(*CommonCause)(nil),           // 21: hoptrace.v1.CommonCause
-	(*GetStatusRequest)(nil),      // 22: hoptrace.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 23: hoptrace.v1.GetStatusResponse
-	(*ArchiveStatus)(nil),         // 24: hoptrace.v1.ArchiveStatus
-	(*ArchiveNodeStatus)(nil),     // 25: hoptrace.v1.ArchiveNodeStatus
-	(*ControllerStatus)(nil),      // 26: hoptrace.v1.ControllerStatus
-	(*CollectorStatus)(nil),       // 27: hoptrace.v1.CollectorStatus
-	(*Flow)(nil),                  // 28: hoptrace.v1.Flow
-	(*durationpb.Duration)(nil),   // 29: google.protobuf.Duration
-	(*PacketFilter)(nil),          // 30: hoptrace.v1.PacketFilter
-	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
-	(*Verdict)(nil),               // 32: hoptrace.v1.Verdict
-	(*Evidence)(nil),              // 33: hoptrace.v1.Evidence
-	(*LateRecords)(nil),           // 34: hoptrace.v1.LateRecords
-	(*Uncertainty)(nil),           // 35: hoptrace.v1.Uncertainty
-	(Direction)(0),                // 36: hoptrace.v1.Direction
-	(Outcome)(0),                  // 37: hoptrace.v1.Outcome
-	(*Progress)(nil),              // 38: hoptrace.v1.Progress
-	(*UnreachableSwitch)(nil),     // 39: hoptrace.v1.UnreachableSwitch
-	(*LossSite)(nil),              // 40: hoptrace.v1.LossSite
+	(CPUSupply)(0),                // 4: hoptrace.v1.CPUSupply
+	(*TraceRequest)(nil),          // 5: hoptrace.v1.TraceRequest
+	(*Trace)(nil),                 // 6: hoptrace.v1.Trace
+	(*Wording)(nil),               // 7: hoptrace.v1.Wording
+	(*RuleOwner)(nil),             // 8: hoptrace.v1.RuleOwner
+	(*CreateTraceRequest)(nil),    // 9: hoptrace.v1.CreateTraceRequest
+	(*CreateTraceResponse)(nil),   // 10: hoptrace.v1.CreateTraceResponse
+	(*GetTraceRequest)(nil),       // 11: hoptrace.v1.GetTraceRequest
+	(*GetTraceResponse)(nil),      // 12: hoptrace.v1.GetTraceResponse
+	(*ListTracesRequest)(nil),     // 13: hoptrace.v1.ListTracesRequest
+	(*ListTracesResponse)(nil),    // 14: hoptrace.v1.ListTracesResponse
+	(*WatchTraceRequest)(nil),     // 15: hoptrace.v1.WatchTraceRequest
+	(*WatchTraceResponse)(nil),    // 16: hoptrace.v1.WatchTraceResponse
+	(*CancelTraceRequest)(nil),    // 17: hoptrace.v1.CancelTraceRequest
+	(*CancelTraceResponse)(nil),   // 18: hoptrace.v1.CancelTraceResponse
+	(*ListIncidentsRequest)(nil),  // 19: hoptrace.v1.ListIncidentsRequest
+	(*ListIncidentsResponse)(nil), // 20: hoptrace.v1.ListIncidentsResponse
+	(*Incident)(nil),              // 21: hoptrace.v1.Incident
+	(*CommonCause)(nil),           // 22: hoptrace.v1.CommonCause
+	(*GetStatusRequest)(nil),      // 23: hoptrace.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 24: hoptrace.v1.GetStatusResponse
+	(*ArchiveStatus)(nil),         // 25: hoptrace.v1.ArchiveStatus
+	(*ArchiveNodeStatus)(nil),     // 26: hoptrace.v1.ArchiveNodeStatus
+	(*ControllerStatus)(nil),      // 27: hoptrace.v1.ControllerStatus
+	(*CollectorStatus)(nil),       // 28: hoptrace.v1.CollectorStatus
+	(*Flow)(nil),                  // 29: hoptrace.v1.Flow
+	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
+	(*PacketFilter)(nil),          // 31: hoptrace.v1.PacketFilter
+	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
+	(*Verdict)(nil),               // 33: hoptrace.v1.Verdict
+	(*Evidence)(nil),              // 34: hoptrace.v1.Evidence
+	(*LateRecords)(nil),           // 35: hoptrace.v1.LateRecords
+	(*Uncertainty)(nil),           // 36: hoptrace.v1.Uncertainty
+	(Direction)(0),                // 37: hoptrace.v1.Direction
+	(Outcome)(0),                  // 38: hoptrace.v1.Outcome
+	(*Progress)(nil),              // 39: hoptrace.v1.Progress
+	(*UnreachableSwitch)(nil),     // 40: hoptrace.v1.UnreachableSwitch
+	(*LossSite)(nil),              // 41: hoptrace.v1.LossSite
 }
 var file_hoptrace_v1_api_proto_depIdxs = []int32{
-	28, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
-	29, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
-	29, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
+	29, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
+	30, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
+	30, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
 	0,  // 3: hoptrace.v1.TraceRequest.directions:type_name -> hoptrace.v1.Directions
-	30, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
-	4,  // 5: hoptrace.v1.Trace.request:type_name -> hoptrace.v1.TraceRequest
-	31, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
-	32, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
-	31, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
-	33, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
-	34, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
-	35, // 11: hoptrace.v1.Trace.notices:type_name -> hoptrace.v1.Uncertainty
-	7,  // 12: hoptrace.v1.Trace.rule_owners:type_name -> hoptrace.v1.RuleOwner
-	6,  // 13: hoptrace.v1.Trace.wording:type_name -> hoptrace.v1.Wording
-	36, // 14: hoptrace.v1.RuleOwner.direction:type_name -> hoptrace.v1.Direction
-	4,  // 15: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
+	31, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
+	5,  // 5: hoptrace.v1.Trace.request:type_name -> hoptrace.v1.TraceRequest
+	32, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
+	33, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
+	32, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
+	34, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
+	35, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
+	36, // 11: hoptrace.v1.Trace.notices:type_name -> hoptrace.v1.Uncertainty
+	8,  // 12: hoptrace.v1.Trace.rule_owners:type_name -> hoptrace.v1.RuleOwner
+	7,  // 13: hoptrace.v1.Trace.wording:type_name -> hoptrace.v1.Wording
+	37, // 14: hoptrace.v1.RuleOwner.direction:type_name -> hoptrace.v1.Direction
+	5,  // 15: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
 	1,  // 16: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
-	5,  // 17: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	29, // 18: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
-	5,  // 19: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	37, // 20: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
-	31, // 21: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
-	31, // 22: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
-	31, // 23: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
-	5,  // 24: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
-	5,  // 25: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	38, // 26: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
-	5,  // 27: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	29, // 28: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
-	20, // 29: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
-	39, // 30: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	40, // 31: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
-	31, // 32: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
-	31, // 33: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
-	35, // 34: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
-	21, // 35: hoptrace.v1.Incident.common_cause:type_name -> hoptrace.v1.CommonCause
-	20, // 36: hoptrace.v1.Incident.members:type_name -> hoptrace.v1.Incident
-	39, // 37: hoptrace.v1.Incident.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	6,  // 17: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	30, // 18: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
+	6,  // 19: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	38, // 20: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
+	32, // 21: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
+	32, // 22: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
+	32, // 23: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
+	6,  // 24: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
+	6,  // 25: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	39, // 26: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
+	6,  // 27: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	30, // 28: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
+	21, // 29: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
+	40, // 30: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	41, // 31: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
+	32, // 32: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
+	32, // 33: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
+	36, // 34: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
+	22, // 35: hoptrace.v1.Incident.common_cause:type_name -> hoptrace.v1.CommonCause
+	21, // 36: hoptrace.v1.Incident.members:type_name -> hoptrace.v1.Incident
+	40, // 37: hoptrace.v1.Incident.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
 	2,  // 38: hoptrace.v1.CommonCause.scope:type_name -> hoptrace.v1.CauseScope
 	3,  // 39: hoptrace.v1.CommonCause.symptom:type_name -> hoptrace.v1.CauseSymptom
-	26, // 40: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
-	27, // 41: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
-	24, // 42: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
-	39, // 43: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	29, // 44: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
-	29, // 45: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
-	25, // 46: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
-	29, // 47: hoptrace.v1.CollectorStatus.queue_age:type_name -> google.protobuf.Duration
-	8,  // 48: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
-	10, // 49: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
-	12, // 50: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
-	14, // 51: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
-	16, // 52: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
-	18, // 53: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
-	22, // 54: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
-	9,  // 55: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
-	11, // 56: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
-	13, // 57: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
-	15, // 58: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
-	17, // 59: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
-	19, // 60: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
-	23, // 61: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
-	55, // [55:62] is the sub-list for method output_type
-	48, // [48:55] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	27, // 40: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
+	28, // 41: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
+	25, // 42: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
+	40, // 43: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	30, // 44: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
+	30, // 45: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
+	26, // 46: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
+	30, // 47: hoptrace.v1.CollectorStatus.queue_age:type_name -> google.protobuf.Duration
+	4,  // 48: hoptrace.v1.CollectorStatus.cpu_supply:type_name -> hoptrace.v1.CPUSupply
+	9,  // 49: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
+	11, // 50: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
+	13, // 51: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
+	15, // 52: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
+	17, // 53: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
+	19, // 54: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
+	23, // 55: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
+	10, // 56: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
+	12, // 57: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
+	14, // 58: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
+	16, // 59: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
+	18, // 60: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
+	20, // 61: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
+	24, // 62: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
+	56, // [56:63] is the sub-list for method output_type
+	49, // [49:56] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_api_proto_init() }
@@ -2707,7 +2775,7 @@ func file_hoptrace_v1_api_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_api_proto_rawDesc), len(file_hoptrace_v1_api_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -481,9 +481,13 @@ type Tick struct {
 	// The store addresses of the live controllers, by name.
 	ControllerAddresses map[string]string `protobuf:"bytes,1,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Taking the assignments from this controller spreads the collectors evenly.
-	IsPreferred   bool `protobuf:"varint,2,opt,name=is_preferred,json=isPreferred,proto3" json:"is_preferred,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPreferred bool `protobuf:"varint,2,opt,name=is_preferred,json=isPreferred,proto3" json:"is_preferred,omitempty"`
+	// The collectors that own traces. They share the limits of the whole fleet. It is 0 from a controller of 0.3.0.
+	OwnerCount uint32 `protobuf:"varint,160,opt,name=owner_count,json=ownerCount,proto3" json:"owner_count,omitempty"`
+	// The marked packets a second that one switch may get from all traces. It is 0 from a controller of 0.3.0.
+	SwitchMarkBudget float64 `protobuf:"fixed64,161,opt,name=switch_mark_budget,json=switchMarkBudget,proto3" json:"switch_mark_budget,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
@@ -528,6 +532,20 @@ func (x *Tick) GetIsPreferred() bool {
 		return x.IsPreferred
 	}
 	return false
+}
+
+func (x *Tick) GetOwnerCount() uint32 {
+	if x != nil {
+		return x.OwnerCount
+	}
+	return 0
+}
+
+func (x *Tick) GetSwitchMarkBudget() float64 {
+	if x != nil {
+		return x.SwitchMarkBudget
+	}
+	return 0
 }
 
 // Assignment is the stored state of a trace that the collector is to drive.
@@ -1006,9 +1024,11 @@ func (x *AgentDirectory) GetRemovedSwitchIds() []string {
 
 // SwitchReport is what one collector knows of the switches that do not answer. An age is counted back from the report.
 type SwitchReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Failed        []*FailedSwitch        `protobuf:"bytes,1,rep,name=failed,proto3" json:"failed,omitempty"`
-	Reached       []*ReachedSwitch       `protobuf:"bytes,2,rep,name=reached,proto3" json:"reached,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Failed  []*FailedSwitch        `protobuf:"bytes,1,rep,name=failed,proto3" json:"failed,omitempty"`
+	Reached []*ReachedSwitch       `protobuf:"bytes,2,rep,name=reached,proto3" json:"reached,omitempty"`
+	// The same for whole zones, whose names are in switch_id. A zone has failed if many of its switches have, and none has answered since.
+	Zones         *SwitchReport `protobuf:"bytes,160,opt,name=zones,proto3" json:"zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1053,6 +1073,13 @@ func (x *SwitchReport) GetFailed() []*FailedSwitch {
 func (x *SwitchReport) GetReached() []*ReachedSwitch {
 	if x != nil {
 		return x.Reached
+	}
+	return nil
+}
+
+func (x *SwitchReport) GetZones() *SwitchReport {
+	if x != nil {
+		return x.Zones
 	}
 	return nil
 }
@@ -1198,10 +1225,12 @@ func (x *ReachedSwitch) GetAnswerAge() int64 {
 	return 0
 }
 
-// OutageList has every switch that some collector fails to reach.
+// OutageList has the switches that some collector fails to reach. If they are many, each collector gets a part of them.
 type OutageList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Outages       []*SwitchOutage        `protobuf:"bytes,1,rep,name=outages,proto3" json:"outages,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outages []*SwitchOutage        `protobuf:"bytes,1,rep,name=outages,proto3" json:"outages,omitempty"`
+	// As in SwitchReport.zones.
+	Zones         []*SwitchOutage `protobuf:"bytes,160,rep,name=zones,proto3" json:"zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1239,6 +1268,13 @@ func (*OutageList) Descriptor() ([]byte, []int) {
 func (x *OutageList) GetOutages() []*SwitchOutage {
 	if x != nil {
 		return x.Outages
+	}
+	return nil
+}
+
+func (x *OutageList) GetZones() []*SwitchOutage {
+	if x != nil {
+		return x.Zones
 	}
 	return nil
 }
@@ -1327,6 +1363,8 @@ type ControllerHeartbeat struct {
 	WallTime int64 `protobuf:"varint,5,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The collectors that answer this controller's ticks.
 	Collectors []*CollectorStatus `protobuf:"bytes,6,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	// Those with cpu_starved are here instead, so that a controller of 0.3.0 leaves them no trace that no other controller assigns to them.
+	StarvedCollectors []*CollectorStatus `protobuf:"bytes,160,rep,name=starved_collectors,json=starvedCollectors,proto3" json:"starved_collectors,omitempty"`
 	// For how long some collector has been live without a break, as far as this controller knows. In nanoseconds. Absent in 0.2.0.
 	ServedDuration *int64 `protobuf:"varint,40,opt,name=served_duration,json=servedDuration,proto3,oneof" json:"served_duration,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1405,6 +1443,13 @@ func (x *ControllerHeartbeat) GetCollectors() []*CollectorStatus {
 	return nil
 }
 
+func (x *ControllerHeartbeat) GetStarvedCollectors() []*CollectorStatus {
+	if x != nil {
+		return x.StarvedCollectors
+	}
+	return nil
+}
+
 func (x *ControllerHeartbeat) GetServedDuration() int64 {
 	if x != nil && x.ServedDuration != nil {
 		return *x.ServedDuration
@@ -1447,10 +1492,13 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\rowner_lookups\x18< \x03(\v2\x18.hoptrace.v1.OwnerLookupR\fownerLookups\x129\n" +
 	"\tdirectory\x18\a \x01(\v2\x1b.hoptrace.v1.AgentDirectoryR\tdirectory\x121\n" +
 	"\aoutages\x18\b \x01(\v2\x17.hoptrace.v1.OutageListR\aoutages\x12<\n" +
-	"\x0eserved_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\rservedPeriods\"\xd6\x01\n" +
+	"\x0eserved_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\rservedPeriods\"\xa7\x02\n" +
 	"\x04Tick\x12]\n" +
 	"\x14controller_addresses\x18\x01 \x03(\v2*.hoptrace.v1.Tick.ControllerAddressesEntryR\x13controllerAddresses\x12!\n" +
-	"\fis_preferred\x18\x02 \x01(\bR\visPreferred\x1aF\n" +
+	"\fis_preferred\x18\x02 \x01(\bR\visPreferred\x12 \n" +
+	"\vowner_count\x18\xa0\x01 \x01(\rR\n" +
+	"ownerCount\x12-\n" +
+	"\x12switch_mark_budget\x18\xa1\x01 \x01(\x01R\x10switchMarkBudget\x1aF\n" +
 	"\x18ControllerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x14\x10\x17\"\x9f\x02\n" +
@@ -1497,10 +1545,11 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"w\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa9\x01\n" +
 	"\fSwitchReport\x121\n" +
 	"\x06failed\x18\x01 \x03(\v2\x19.hoptrace.v1.FailedSwitchR\x06failed\x124\n" +
-	"\areached\x18\x02 \x03(\v2\x1a.hoptrace.v1.ReachedSwitchR\areached\"\x82\x02\n" +
+	"\areached\x18\x02 \x03(\v2\x1a.hoptrace.v1.ReachedSwitchR\areached\x120\n" +
+	"\x05zones\x18\xa0\x01 \x01(\v2\x19.hoptrace.v1.SwitchReportR\x05zones\"\x82\x02\n" +
 	"\fFailedSwitch\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12*\n" +
 	"\x11first_attempt_age\x18\x02 \x01(\x03R\x0ffirstAttemptAge\x12(\n" +
@@ -1511,15 +1560,16 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\rReachedSwitch\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x1d\n" +
 	"\n" +
-	"answer_age\x18\x02 \x01(\x03R\tanswerAge\"A\n" +
+	"answer_age\x18\x02 \x01(\x03R\tanswerAge\"s\n" +
 	"\n" +
 	"OutageList\x123\n" +
-	"\aoutages\x18\x01 \x03(\v2\x19.hoptrace.v1.SwitchOutageR\aoutages\"\x9a\x01\n" +
+	"\aoutages\x18\x01 \x03(\v2\x19.hoptrace.v1.SwitchOutageR\aoutages\x120\n" +
+	"\x05zones\x18\xa0\x01 \x03(\v2\x19.hoptrace.v1.SwitchOutageR\x05zones\"\x9a\x01\n" +
 	"\fSwitchOutage\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x1a\n" +
 	"\bduration\x18\x02 \x01(\x03R\bduration\x12\x17\n" +
 	"\ais_down\x18\x03 \x01(\bR\x06isDown\x128\n" +
-	"\x18reaching_collector_names\x18\x04 \x03(\tR\x16reachingCollectorNames\"\x93\x02\n" +
+	"\x18reaching_collector_names\x18\x04 \x03(\tR\x16reachingCollectorNames\"\xe1\x02\n" +
 	"\x13ControllerHeartbeat\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -1528,7 +1578,8 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\twall_time\x18\x05 \x01(\x03R\bwallTime\x12<\n" +
 	"\n" +
 	"collectors\x18\x06 \x03(\v2\x1c.hoptrace.v1.CollectorStatusR\n" +
-	"collectors\x12,\n" +
+	"collectors\x12L\n" +
+	"\x12starved_collectors\x18\xa0\x01 \x03(\v2\x1c.hoptrace.v1.CollectorStatusR\x11starvedCollectors\x12,\n" +
 	"\x0fserved_duration\x18( \x01(\x03H\x00R\x0eservedDuration\x88\x01\x01B\x12\n" +
 	"\x10_served_duration*m\n" +
 	"\fAddressOwner\x12\x1d\n" +
@@ -1605,13 +1656,16 @@ var file_hoptrace_v1_commit_proto_depIdxs = []int32{
 	22, // 21: hoptrace.v1.AgentDirectory.zones:type_name -> hoptrace.v1.AgentDirectory.ZonesEntry
 	15, // 22: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
 	16, // 23: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
-	18, // 24: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
-	23, // 25: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	14, // 24: hoptrace.v1.SwitchReport.zones:type_name -> hoptrace.v1.SwitchReport
+	18, // 25: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
+	18, // 26: hoptrace.v1.OutageList.zones:type_name -> hoptrace.v1.SwitchOutage
+	23, // 27: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
+	23, // 28: hoptrace.v1.ControllerHeartbeat.starved_collectors:type_name -> hoptrace.v1.CollectorStatus
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_commit_proto_init() }

@@ -1,0 +1,123 @@
+package tracer
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+// pathSearchTime is for how long the first marks of a trace may take to show its path.
+const pathSearchTime = 3 * time.Second
+
+// PathKnowledge is how well a trace knows the switches that its next marks will cross.
+type PathKnowledge uint8
+
+const (
+	// NotMarking means that no sampler is open.
+	NotMarking PathKnowledge = iota
+	// PathPredicted means that marking has just begun, and any hint may be on the path.
+	PathPredicted
+	// PathUnknown means that no mark has been seen for pathSearchTime, as with an idle flow.
+	PathUnknown
+	// PathKnown means that marks have been delivered or lost, or have had pathSearchTime.
+	PathKnown
+)
+
+// MarkDemand is what a trace needs of the budgets of switches. ListMarkedSwitches changes only when it does.
+type MarkDemand struct {
+	Knowledge       PathKnowledge
+	PathSwitchCount int
+	// MarksPerSecond bounds the marks of all samplers together.
+	MarksPerSecond float64
+}
+
+// markBudget is the tracer's part in keeping switches within their budgets. The zero value restricts nothing.
+type markBudget struct {
+	isHeld bool
+	// maxRate, unless it is 0, bounds the marks a second of all directions together.
+	maxRate float64
+	// firstMarkTime is when a mark was first seen, if hasSeenMark.
+	firstMarkTime time.Duration
+	hasSeenMark   bool
+	demand        MarkDemand
+}
+
+// GetMarkDemand returns the demand as of the latest Advance.
+func (t *Tracer) GetMarkDemand() MarkDemand { return t.budget.demand }
+
+// ListMarkedSwitches returns the switches of which GetMarkDemand needs the budget.
+func (t *Tracer) ListMarkedSwitches() (switchIDs []string) {
+	knowledge := t.budget.demand.Knowledge
+	if knowledge == NotMarking || knowledge == PathUnknown {
+		return nil
+	}
+	for _, s := range t.sessions {
+		if s.isOnPath {
+			switchIDs = append(switchIDs, s.switchID)
+		}
+	}
+	if knowledge == PathPredicted {
+		for _, switchID := range t.plan.GetHintSwitchIds() {
+			if s := t.findSession(switchID); s == nil || !s.isOnPath {
+				switchIDs = append(switchIDs, switchID)
+			}
+		}
+	}
+	return switchIDs
+}
+
+// HoldMarking pauses or resumes the samplers from the next Advance on. Their windows do not run meanwhile. Until the path is
+// known, each may still make the one mark that finds it.
+func (t *Tracer) HoldMarking(isHeld bool) { t.budget.isHeld = isHeld }
+
+// LimitRate bounds the marks a second of all directions together, from the next Advance on.
+func (t *Tracer) LimitRate(marksPerSecond float64) { t.budget.maxRate = marksPerSecond }
+
+func (t *Tracer) countDirections() float64 {
+	if t.plan.GetTraceReplies() {
+		return 2
+	}
+	return 1
+}
+
+// getBudgetRate returns the most marks a second that LimitRate leaves to one direction.
+func (t *Tracer) getBudgetRate() float64 {
+	return cmp.Or(t.budget.maxRate, math.Inf(1)) / t.countDirections()
+}
+
+// computeHeldLimit returns the mark limit while HoldMarking applies.
+func (t *Tracer) computeHeldLimit() uint32 {
+	if t.budget.demand.Knowledge == PathKnown {
+		return 0
+	}
+	return 1
+}
+
+func (t *Tracer) updateMarkDemand() {
+	b, openTime := &t.budget, Never
+	for _, o := range t.origins {
+		if o.isOpen() {
+			openTime = min(openTime, o.firstOpenTime)
+		}
+	}
+	if b.demand = (MarkDemand{}); t.phase != marking || openTime == Never {
+		return
+	}
+	for _, s := range t.sessions {
+		if s.isOnPath {
+			b.demand.PathSwitchCount++
+		}
+		if s.hasForwarded && !b.hasSeenMark {
+			b.hasSeenMark, b.firstMarkTime = true, t.now
+		}
+	}
+	b.demand.MarksPerSecond = t.countDirections() * min(t.plan.GetMarksPerSecond(), t.getBudgetRate())
+	switch {
+	case t.loss.hasDelivery || t.loss.signTime != unset || b.hasSeenMark && t.now >= b.firstMarkTime+pathSearchTime:
+		b.demand.Knowledge = PathKnown
+	case b.hasSeenMark || t.now < openTime+pathSearchTime:
+		b.demand.Knowledge = PathPredicted
+	default:
+		b.demand.Knowledge = PathUnknown
+	}
+}
