@@ -207,6 +207,9 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 	if p.member == nil || len(p.member.ListOtherVoters()) == 0 { // No other member has confirmed that the store is current.
 		opened.NotePossibleRollback()
 	}
+	if p.member != nil {
+		opened.UseRelay(p.member)
+	}
 	traces, peerTransport, err := p.openArchive(opened)
 	if err != nil {
 		return err

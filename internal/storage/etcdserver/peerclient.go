@@ -31,6 +31,7 @@ const (
 	digestPath     = peerPathPrefix + "digest"
 	valuePath      = peerPathPrefix + "value"
 	probePath      = peerPathPrefix + "probe"
+	relayPath      = peerPathPrefix + "relay"
 	bootstrapPath  = peerPathPrefix + "bootstrap"
 )
 

@@ -46,6 +46,7 @@ func (s *Server) newPeerHandler() http.Handler {
 	handle(digestPath, s.serveDigest)
 	handle(valuePath, s.serveValue)
 	handle(probePath, s.serveProbe)
+	handle(relayPath, s.serveRelay)
 	handle(bootstrapPath, s.serveBootstrap)
 	if s.config.ArchiveHandler != nil {
 		mux.Handle("/hoptrace/archive/", s.config.ArchiveHandler)

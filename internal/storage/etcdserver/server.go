@@ -54,11 +54,12 @@ type Server struct {
 	peers     peerClient
 	ready     chan struct{}
 	// listenTime is when the peer listener opened.
-	listenTime time.Time
-	callers    callerSet
-	clients    clientSet
-	diskProbe  *diskProbe
-	health     peerHealth
+	listenTime    time.Time
+	callers       callerSet
+	clients       clientSet
+	diskProbe     *diskProbe
+	health        peerHealth
+	leaderHandler atomic.Pointer[leaderHandler]
 	// isolatedID is the member whose Raft messages are being discarded, or 0.
 	isolatedID atomic.Uint64
 	// comparisonRequests has room for one.

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
 	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
 	"github.com/curiocloud/hoptrace/internal/storage/store/tracelog"
 	"github.com/curiocloud/hoptrace/mark"
@@ -100,10 +99,9 @@ func (w *activeWatcher) load(ctx context.Context, snapshot *Snapshot) error {
 // PutHeartbeat stores heartbeat outside any batch, so that a backlog of verdicts cannot make a controller look dead. It
 // also removes the heartbeats of expiredRunIDs.
 func (s *Store) PutHeartbeat(ctx context.Context, heartbeat *pb.ControllerHeartbeat, expiredRunIDs []uint64) error {
-	operations := []clientv3.Op{clientv3.OpPut(layout.FormatHeartbeatKey(heartbeat.GetRunId()), layout.EncodeMessage(heartbeat))}
-	for _, runID := range expiredRunIDs {
-		operations = append(operations, clientv3.OpDelete(layout.FormatHeartbeatKey(runID)))
-	}
-	_, err := s.Transact(ctx, kv.InteractiveWrite, kv.NestOperations(operations)...)
+	_, _, err := s.writeThroughLeader(ctx, &pb.WritePart{
+		Heartbeat:     &pb.BackupValue{Key: []byte(layout.FormatHeartbeatKey(heartbeat.GetRunId())), Value: []byte(layout.EncodeMessage(heartbeat))},
+		ExpiredRunIds: expiredRunIDs,
+	})
 	return err
 }

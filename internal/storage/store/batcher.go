@@ -154,10 +154,13 @@ func (b *batcher) run(ctx context.Context) {
 	timer := time.NewTimer(idleDelay)
 	defer timer.Stop()
 	for {
-		batch, byteCount, delay := b.takeDueBatch(time.Now())
+		now := time.Now()
+		batch, byteCount, delay := b.takeDueBatch(now)
 		if len(batch) > 0 {
+			// Only a batch that starts at a tick can share a proposal with those of other controllers.
+			isAtTick := now.Sub(kv.AlignTime(now, batchInterval)) < combiningWindow
 			senders.Go(func() {
-				b.sendBatch(ctx, batch, byteCount)
+				b.sendBatch(ctx, batch, byteCount, isAtTick)
 				b.mutex.Lock()
 				defer b.mutex.Unlock()
 				if b.inFlightCount, b.inFlightBytes = b.inFlightCount-1, b.inFlightBytes-byteCount; b.queuedBytes > 0 {
@@ -220,41 +223,25 @@ func (b *batcher) takeBatchLocked() (batch []*write, byteCount int) {
 	return batch, byteCount
 }
 
-// listGuards returns comparisons that hold only if the guard of every write of batch does.
-func listGuards(batch []*write) (conditions []clientv3.Cmp) {
-	var tagSpaces []string
-	var removedLimit string
+func (b *batcher) sendBatch(ctx context.Context, batch []*write, byteCount int, isAtTick bool) {
+	part := &pb.WritePart{Commands: make([]byte, 0, byteCount)}
 	for _, request := range batch {
-		if space := request.guard.tagSpace; space != "" && !slices.Contains(tagSpaces, space) {
-			tagSpaces, conditions = append(tagSpaces, space), append(conditions, kv.CompareValue(layout.TagSpaceKey, space))
-		}
-		if limit := request.guard.removedLimit; limit != "" && (removedLimit == "" || limit < removedLimit) {
-			removedLimit = limit
-		}
+		part.Commands = append(part.Commands, request.encoded...)
+		addGuard(part, request.guard)
 	}
-	if removedLimit != "" {
-		conditions = append(conditions, clientv3.Compare(clientv3.Value(layout.RemovedPositionKey), "<", removedLimit))
-	}
-	return conditions
-}
-
-func (b *batcher) sendBatch(ctx context.Context, batch []*write, byteCount int) {
-	encoded := make([]byte, 0, byteCount)
-	for _, request := range batch {
-		encoded = append(encoded, request.encoded...)
-	}
-	// A second copy must not move the entry to a later revision. After the entry's deletion, its commands are all rejected or harmless.
-	key, put := newEntryPut(encoded)
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
-	response, err := b.store.Transact(ctx, kv.InteractiveWrite,
-		clientv3.OpTxn(append(listGuards(batch), kv.CompareAbsent(key)), []clientv3.Op{put}, []clientv3.Op{clientv3.OpGet(key, clientv3.WithCountOnly())}))
-	isStored := false
+	var revision int64
+	var isStored bool
+	var err error
+	if isAtTick {
+		revision, isStored, err = b.store.writeThroughLeader(ctx, part)
+	} else {
+		revision, isStored, err = b.store.writeParts(ctx, part)
+	}
 	if err == nil {
-		result := response.Responses[0].GetResponseTxn()
-		isStored = result.GetSucceeded() || result.Responses[0].GetResponseRange().GetCount() > 0
 		// Waiting here wakes each caller once, and slows the batches down if this controller falls behind the log.
-		_ = b.store.replica.read(ctx, version{revision: response.Header.Revision}, func(*Snapshot) {}) // The callers wait for it too.
+		_ = b.store.replica.read(ctx, version{revision: revision}, func(*Snapshot) {}) // The callers wait for it too.
 	}
 	for _, request := range batch {
 		switch {
@@ -263,7 +250,7 @@ func (b *batcher) sendBatch(ctx context.Context, batch []*write, byteCount int) 
 		case err != nil:
 			request.handleResult(0, fmt.Errorf("append to the log: %w", err))
 		default:
-			request.handleResult(response.Header.Revision, nil)
+			request.handleResult(revision, nil)
 		}
 	}
 }

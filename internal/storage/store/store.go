@@ -42,6 +42,8 @@ type Store struct {
 	logger   *slog.Logger
 	replica  replica
 	batcher  batcher
+	combiner combiner
+	relay    atomic.Pointer[relayClient]
 	barrier  barrier
 	tags     tagAllocator
 	switches switchDirectory

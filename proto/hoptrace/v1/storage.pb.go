@@ -523,6 +523,86 @@ func (x *StoredBatch) GetCommands() []*StoredCommand {
 	return nil
 }
 
+// WritePart is what one controller adds to a transaction of the store's leader. It is not stored.
+type WritePart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded StoredBatch.
+	Commands []byte `protobuf:"bytes,1,opt,name=commands,proto3" json:"commands,omitempty"`
+	// The commands are stored only if the tag space equals each of these, and the archive's removed position is below removed_limit.
+	TagSpaces    [][]byte     `protobuf:"bytes,2,rep,name=tag_spaces,json=tagSpaces,proto3" json:"tag_spaces,omitempty"`
+	RemovedLimit []byte       `protobuf:"bytes,3,opt,name=removed_limit,json=removedLimit,proto3" json:"removed_limit,omitempty"`
+	Heartbeat    *BackupValue `protobuf:"bytes,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	// The runs of controllers whose heartbeats are deleted.
+	ExpiredRunIds []uint64 `protobuf:"fixed64,5,rep,packed,name=expired_run_ids,json=expiredRunIds,proto3" json:"expired_run_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WritePart) Reset() {
+	*x = WritePart{}
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WritePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WritePart) ProtoMessage() {}
+
+func (x *WritePart) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WritePart.ProtoReflect.Descriptor instead.
+func (*WritePart) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *WritePart) GetCommands() []byte {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
+func (x *WritePart) GetTagSpaces() [][]byte {
+	if x != nil {
+		return x.TagSpaces
+	}
+	return nil
+}
+
+func (x *WritePart) GetRemovedLimit() []byte {
+	if x != nil {
+		return x.RemovedLimit
+	}
+	return nil
+}
+
+func (x *WritePart) GetHeartbeat() *BackupValue {
+	if x != nil {
+		return x.Heartbeat
+	}
+	return nil
+}
+
+func (x *WritePart) GetExpiredRunIds() []uint64 {
+	if x != nil {
+		return x.ExpiredRunIds
+	}
+	return nil
+}
+
 type StoredCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Content:
@@ -539,7 +619,7 @@ type StoredCommand struct {
 
 func (x *StoredCommand) Reset() {
 	*x = StoredCommand{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +631,7 @@ func (x *StoredCommand) String() string {
 func (*StoredCommand) ProtoMessage() {}
 
 func (x *StoredCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +644,7 @@ func (x *StoredCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCommand.ProtoReflect.Descriptor instead.
 func (*StoredCommand) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredCommand) GetContent() isStoredCommand_Content {
@@ -670,7 +750,7 @@ type StoredCreation struct {
 
 func (x *StoredCreation) Reset() {
 	*x = StoredCreation{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +762,7 @@ func (x *StoredCreation) String() string {
 func (*StoredCreation) ProtoMessage() {}
 
 func (x *StoredCreation) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +775,7 @@ func (x *StoredCreation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCreation.ProtoReflect.Descriptor instead.
 func (*StoredCreation) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredCreation) GetTag() uint64 {
@@ -760,7 +840,7 @@ type StoredUpdate struct {
 
 func (x *StoredUpdate) Reset() {
 	*x = StoredUpdate{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +852,7 @@ func (x *StoredUpdate) String() string {
 func (*StoredUpdate) ProtoMessage() {}
 
 func (x *StoredUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +865,7 @@ func (x *StoredUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredUpdate.ProtoReflect.Descriptor instead.
 func (*StoredUpdate) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredUpdate) GetTag() uint64 {
@@ -861,7 +941,7 @@ type StoredRemoval struct {
 
 func (x *StoredRemoval) Reset() {
 	*x = StoredRemoval{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +953,7 @@ func (x *StoredRemoval) String() string {
 func (*StoredRemoval) ProtoMessage() {}
 
 func (x *StoredRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +966,7 @@ func (x *StoredRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRemoval.ProtoReflect.Descriptor instead.
 func (*StoredRemoval) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredRemoval) GetTags() []uint64 {
@@ -909,7 +989,7 @@ type StoredClosure struct {
 
 func (x *StoredClosure) Reset() {
 	*x = StoredClosure{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1001,7 @@ func (x *StoredClosure) String() string {
 func (*StoredClosure) ProtoMessage() {}
 
 func (x *StoredClosure) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1014,7 @@ func (x *StoredClosure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredClosure.ProtoReflect.Descriptor instead.
 func (*StoredClosure) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredClosure) GetIdempotencyHash() []byte {
@@ -970,7 +1050,7 @@ type StoredCheckpoint struct {
 
 func (x *StoredCheckpoint) Reset() {
 	*x = StoredCheckpoint{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1062,7 @@ func (x *StoredCheckpoint) String() string {
 func (*StoredCheckpoint) ProtoMessage() {}
 
 func (x *StoredCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1075,7 @@ func (x *StoredCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCheckpoint.ProtoReflect.Descriptor instead.
 func (*StoredCheckpoint) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredCheckpoint) GetRevision() int64 {
@@ -1023,7 +1103,7 @@ type StoredRejections struct {
 
 func (x *StoredRejections) Reset() {
 	*x = StoredRejections{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1115,7 @@ func (x *StoredRejections) String() string {
 func (*StoredRejections) ProtoMessage() {}
 
 func (x *StoredRejections) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1128,7 @@ func (x *StoredRejections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRejections.ProtoReflect.Descriptor instead.
 func (*StoredRejections) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredRejections) GetRevision() int64 {
@@ -1086,7 +1166,7 @@ type StoredInventory struct {
 
 func (x *StoredInventory) Reset() {
 	*x = StoredInventory{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1178,7 @@ func (x *StoredInventory) String() string {
 func (*StoredInventory) ProtoMessage() {}
 
 func (x *StoredInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1191,7 @@ func (x *StoredInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredInventory.ProtoReflect.Descriptor instead.
 func (*StoredInventory) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredInventory) GetSwitchCount() int64 {
@@ -1186,7 +1266,7 @@ type StoredInventoryChange struct {
 
 func (x *StoredInventoryChange) Reset() {
 	*x = StoredInventoryChange{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1278,7 @@ func (x *StoredInventoryChange) String() string {
 func (*StoredInventoryChange) ProtoMessage() {}
 
 func (x *StoredInventoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1291,7 @@ func (x *StoredInventoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredInventoryChange.ProtoReflect.Descriptor instead.
 func (*StoredInventoryChange) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredInventoryChange) GetWriteId() uint64 {
@@ -1270,7 +1350,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1362,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1375,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackupRecord) GetContent() isBackupRecord_Content {
@@ -1439,7 +1519,7 @@ type BackupTrace struct {
 
 func (x *BackupTrace) Reset() {
 	*x = BackupTrace{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1531,7 @@ func (x *BackupTrace) String() string {
 func (*BackupTrace) ProtoMessage() {}
 
 func (x *BackupTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1544,7 @@ func (x *BackupTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTrace.ProtoReflect.Descriptor instead.
 func (*BackupTrace) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupTrace) GetTag() uint64 {
@@ -1505,7 +1585,7 @@ type BackupValue struct {
 
 func (x *BackupValue) Reset() {
 	*x = BackupValue{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1597,7 @@ func (x *BackupValue) String() string {
 func (*BackupValue) ProtoMessage() {}
 
 func (x *BackupValue) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1610,7 @@ func (x *BackupValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupValue.ProtoReflect.Descriptor instead.
 func (*BackupValue) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{18}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupValue) GetKey() []byte {
@@ -1566,7 +1646,7 @@ type BackupArchive struct {
 
 func (x *BackupArchive) Reset() {
 	*x = BackupArchive{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1658,7 @@ func (x *BackupArchive) String() string {
 func (*BackupArchive) ProtoMessage() {}
 
 func (x *BackupArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1671,7 @@ func (x *BackupArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupArchive.ProtoReflect.Descriptor instead.
 func (*BackupArchive) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{19}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BackupArchive) GetHead() *ArchiveHead {
@@ -1649,7 +1729,7 @@ type BackupArchivedTrace struct {
 
 func (x *BackupArchivedTrace) Reset() {
 	*x = BackupArchivedTrace{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1741,7 @@ func (x *BackupArchivedTrace) String() string {
 func (*BackupArchivedTrace) ProtoMessage() {}
 
 func (x *BackupArchivedTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1754,7 @@ func (x *BackupArchivedTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupArchivedTrace.ProtoReflect.Descriptor instead.
 func (*BackupArchivedTrace) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{20}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackupArchivedTrace) GetTrace() *ArchivedTrace {
@@ -1740,7 +1820,14 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\x11StoredLateRecords\x12;\n" +
 	"\flate_records\x18\x01 \x03(\v2\x18.hoptrace.v1.LateRecordsR\vlateRecords\"E\n" +
 	"\vStoredBatch\x126\n" +
-	"\bcommands\x18\x01 \x03(\v2\x1a.hoptrace.v1.StoredCommandR\bcommands\"\xa3\x02\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1a.hoptrace.v1.StoredCommandR\bcommands\"\xcb\x01\n" +
+	"\tWritePart\x12\x1a\n" +
+	"\bcommands\x18\x01 \x01(\fR\bcommands\x12\x1d\n" +
+	"\n" +
+	"tag_spaces\x18\x02 \x03(\fR\ttagSpaces\x12#\n" +
+	"\rremoved_limit\x18\x03 \x01(\fR\fremovedLimit\x126\n" +
+	"\theartbeat\x18\x04 \x01(\v2\x18.hoptrace.v1.BackupValueR\theartbeat\x12&\n" +
+	"\x0fexpired_run_ids\x18\x05 \x03(\x06R\rexpiredRunIds\"\xa3\x02\n" +
 	"\rStoredCommand\x129\n" +
 	"\bcreation\x18\x01 \x01(\v2\x1b.hoptrace.v1.StoredCreationH\x00R\bcreation\x123\n" +
 	"\x06update\x18\x02 \x01(\v2\x19.hoptrace.v1.StoredUpdateH\x00R\x06update\x126\n" +
@@ -1842,7 +1929,7 @@ func file_hoptrace_v1_storage_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_storage_proto_rawDescData
 }
 
-var file_hoptrace_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_hoptrace_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_hoptrace_v1_storage_proto_goTypes = []any{
 	(*StoredTagSpace)(nil),        // 0: hoptrace.v1.StoredTagSpace
 	(*StoredTagRange)(nil),        // 1: hoptrace.v1.StoredTagRange
@@ -1851,64 +1938,66 @@ var file_hoptrace_v1_storage_proto_goTypes = []any{
 	(*StoredVerdict)(nil),         // 4: hoptrace.v1.StoredVerdict
 	(*StoredLateRecords)(nil),     // 5: hoptrace.v1.StoredLateRecords
 	(*StoredBatch)(nil),           // 6: hoptrace.v1.StoredBatch
-	(*StoredCommand)(nil),         // 7: hoptrace.v1.StoredCommand
-	(*StoredCreation)(nil),        // 8: hoptrace.v1.StoredCreation
-	(*StoredUpdate)(nil),          // 9: hoptrace.v1.StoredUpdate
-	(*StoredRemoval)(nil),         // 10: hoptrace.v1.StoredRemoval
-	(*StoredClosure)(nil),         // 11: hoptrace.v1.StoredClosure
-	(*StoredCheckpoint)(nil),      // 12: hoptrace.v1.StoredCheckpoint
-	(*StoredRejections)(nil),      // 13: hoptrace.v1.StoredRejections
-	(*StoredInventory)(nil),       // 14: hoptrace.v1.StoredInventory
-	(*StoredInventoryChange)(nil), // 15: hoptrace.v1.StoredInventoryChange
-	(*BackupRecord)(nil),          // 16: hoptrace.v1.BackupRecord
-	(*BackupTrace)(nil),           // 17: hoptrace.v1.BackupTrace
-	(*BackupValue)(nil),           // 18: hoptrace.v1.BackupValue
-	(*BackupArchive)(nil),         // 19: hoptrace.v1.BackupArchive
-	(*BackupArchivedTrace)(nil),   // 20: hoptrace.v1.BackupArchivedTrace
-	(*TraceRequest)(nil),          // 21: hoptrace.v1.TraceRequest
-	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
-	(*TraceState)(nil),            // 23: hoptrace.v1.TraceState
-	(*RuleOwner)(nil),             // 24: hoptrace.v1.RuleOwner
-	(*LateRecords)(nil),           // 25: hoptrace.v1.LateRecords
-	(*ArchiveHead)(nil),           // 26: hoptrace.v1.ArchiveHead
-	(*ArchivedTrace)(nil),         // 27: hoptrace.v1.ArchivedTrace
-	(*ArchivedEvidence)(nil),      // 28: hoptrace.v1.ArchivedEvidence
+	(*WritePart)(nil),             // 7: hoptrace.v1.WritePart
+	(*StoredCommand)(nil),         // 8: hoptrace.v1.StoredCommand
+	(*StoredCreation)(nil),        // 9: hoptrace.v1.StoredCreation
+	(*StoredUpdate)(nil),          // 10: hoptrace.v1.StoredUpdate
+	(*StoredRemoval)(nil),         // 11: hoptrace.v1.StoredRemoval
+	(*StoredClosure)(nil),         // 12: hoptrace.v1.StoredClosure
+	(*StoredCheckpoint)(nil),      // 13: hoptrace.v1.StoredCheckpoint
+	(*StoredRejections)(nil),      // 14: hoptrace.v1.StoredRejections
+	(*StoredInventory)(nil),       // 15: hoptrace.v1.StoredInventory
+	(*StoredInventoryChange)(nil), // 16: hoptrace.v1.StoredInventoryChange
+	(*BackupRecord)(nil),          // 17: hoptrace.v1.BackupRecord
+	(*BackupTrace)(nil),           // 18: hoptrace.v1.BackupTrace
+	(*BackupValue)(nil),           // 19: hoptrace.v1.BackupValue
+	(*BackupArchive)(nil),         // 20: hoptrace.v1.BackupArchive
+	(*BackupArchivedTrace)(nil),   // 21: hoptrace.v1.BackupArchivedTrace
+	(*TraceRequest)(nil),          // 22: hoptrace.v1.TraceRequest
+	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
+	(*TraceState)(nil),            // 24: hoptrace.v1.TraceState
+	(*RuleOwner)(nil),             // 25: hoptrace.v1.RuleOwner
+	(*LateRecords)(nil),           // 26: hoptrace.v1.LateRecords
+	(*ArchiveHead)(nil),           // 27: hoptrace.v1.ArchiveHead
+	(*ArchivedTrace)(nil),         // 28: hoptrace.v1.ArchivedTrace
+	(*ArchivedEvidence)(nil),      // 29: hoptrace.v1.ArchivedEvidence
 }
 var file_hoptrace_v1_storage_proto_depIdxs = []int32{
 	1,  // 0: hoptrace.v1.StoredTagSpace.earlier_ranges:type_name -> hoptrace.v1.StoredTagRange
-	21, // 1: hoptrace.v1.StoredTrace.request:type_name -> hoptrace.v1.TraceRequest
-	22, // 2: hoptrace.v1.StoredTrace.submit_time:type_name -> google.protobuf.Timestamp
-	23, // 3: hoptrace.v1.StoredActiveTrace.state:type_name -> hoptrace.v1.TraceState
-	22, // 4: hoptrace.v1.StoredVerdict.verdict_time:type_name -> google.protobuf.Timestamp
-	24, // 5: hoptrace.v1.StoredVerdict.rule_owners:type_name -> hoptrace.v1.RuleOwner
-	25, // 6: hoptrace.v1.StoredLateRecords.late_records:type_name -> hoptrace.v1.LateRecords
-	7,  // 7: hoptrace.v1.StoredBatch.commands:type_name -> hoptrace.v1.StoredCommand
-	8,  // 8: hoptrace.v1.StoredCommand.creation:type_name -> hoptrace.v1.StoredCreation
-	9,  // 9: hoptrace.v1.StoredCommand.update:type_name -> hoptrace.v1.StoredUpdate
-	10, // 10: hoptrace.v1.StoredCommand.removal:type_name -> hoptrace.v1.StoredRemoval
-	11, // 11: hoptrace.v1.StoredCommand.closure:type_name -> hoptrace.v1.StoredClosure
-	3,  // 12: hoptrace.v1.StoredCreation.active:type_name -> hoptrace.v1.StoredActiveTrace
-	23, // 13: hoptrace.v1.StoredUpdate.state:type_name -> hoptrace.v1.TraceState
-	18, // 14: hoptrace.v1.StoredUpdate.values:type_name -> hoptrace.v1.BackupValue
-	13, // 15: hoptrace.v1.StoredCheckpoint.rejections:type_name -> hoptrace.v1.StoredRejections
-	15, // 16: hoptrace.v1.StoredInventory.change:type_name -> hoptrace.v1.StoredInventoryChange
-	0,  // 17: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
-	17, // 18: hoptrace.v1.BackupRecord.trace:type_name -> hoptrace.v1.BackupTrace
-	18, // 19: hoptrace.v1.BackupRecord.value:type_name -> hoptrace.v1.BackupValue
-	14, // 20: hoptrace.v1.BackupRecord.inventory:type_name -> hoptrace.v1.StoredInventory
-	19, // 21: hoptrace.v1.BackupRecord.archive:type_name -> hoptrace.v1.BackupArchive
-	20, // 22: hoptrace.v1.BackupRecord.archived:type_name -> hoptrace.v1.BackupArchivedTrace
-	2,  // 23: hoptrace.v1.BackupTrace.trace:type_name -> hoptrace.v1.StoredTrace
-	4,  // 24: hoptrace.v1.BackupTrace.verdict:type_name -> hoptrace.v1.StoredVerdict
-	3,  // 25: hoptrace.v1.BackupTrace.active:type_name -> hoptrace.v1.StoredActiveTrace
-	26, // 26: hoptrace.v1.BackupArchive.head:type_name -> hoptrace.v1.ArchiveHead
-	27, // 27: hoptrace.v1.BackupArchivedTrace.trace:type_name -> hoptrace.v1.ArchivedTrace
-	28, // 28: hoptrace.v1.BackupArchivedTrace.evidence:type_name -> hoptrace.v1.ArchivedEvidence
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	22, // 1: hoptrace.v1.StoredTrace.request:type_name -> hoptrace.v1.TraceRequest
+	23, // 2: hoptrace.v1.StoredTrace.submit_time:type_name -> google.protobuf.Timestamp
+	24, // 3: hoptrace.v1.StoredActiveTrace.state:type_name -> hoptrace.v1.TraceState
+	23, // 4: hoptrace.v1.StoredVerdict.verdict_time:type_name -> google.protobuf.Timestamp
+	25, // 5: hoptrace.v1.StoredVerdict.rule_owners:type_name -> hoptrace.v1.RuleOwner
+	26, // 6: hoptrace.v1.StoredLateRecords.late_records:type_name -> hoptrace.v1.LateRecords
+	8,  // 7: hoptrace.v1.StoredBatch.commands:type_name -> hoptrace.v1.StoredCommand
+	19, // 8: hoptrace.v1.WritePart.heartbeat:type_name -> hoptrace.v1.BackupValue
+	9,  // 9: hoptrace.v1.StoredCommand.creation:type_name -> hoptrace.v1.StoredCreation
+	10, // 10: hoptrace.v1.StoredCommand.update:type_name -> hoptrace.v1.StoredUpdate
+	11, // 11: hoptrace.v1.StoredCommand.removal:type_name -> hoptrace.v1.StoredRemoval
+	12, // 12: hoptrace.v1.StoredCommand.closure:type_name -> hoptrace.v1.StoredClosure
+	3,  // 13: hoptrace.v1.StoredCreation.active:type_name -> hoptrace.v1.StoredActiveTrace
+	24, // 14: hoptrace.v1.StoredUpdate.state:type_name -> hoptrace.v1.TraceState
+	19, // 15: hoptrace.v1.StoredUpdate.values:type_name -> hoptrace.v1.BackupValue
+	14, // 16: hoptrace.v1.StoredCheckpoint.rejections:type_name -> hoptrace.v1.StoredRejections
+	16, // 17: hoptrace.v1.StoredInventory.change:type_name -> hoptrace.v1.StoredInventoryChange
+	0,  // 18: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
+	18, // 19: hoptrace.v1.BackupRecord.trace:type_name -> hoptrace.v1.BackupTrace
+	19, // 20: hoptrace.v1.BackupRecord.value:type_name -> hoptrace.v1.BackupValue
+	15, // 21: hoptrace.v1.BackupRecord.inventory:type_name -> hoptrace.v1.StoredInventory
+	20, // 22: hoptrace.v1.BackupRecord.archive:type_name -> hoptrace.v1.BackupArchive
+	21, // 23: hoptrace.v1.BackupRecord.archived:type_name -> hoptrace.v1.BackupArchivedTrace
+	2,  // 24: hoptrace.v1.BackupTrace.trace:type_name -> hoptrace.v1.StoredTrace
+	4,  // 25: hoptrace.v1.BackupTrace.verdict:type_name -> hoptrace.v1.StoredVerdict
+	3,  // 26: hoptrace.v1.BackupTrace.active:type_name -> hoptrace.v1.StoredActiveTrace
+	27, // 27: hoptrace.v1.BackupArchive.head:type_name -> hoptrace.v1.ArchiveHead
+	28, // 28: hoptrace.v1.BackupArchivedTrace.trace:type_name -> hoptrace.v1.ArchivedTrace
+	29, // 29: hoptrace.v1.BackupArchivedTrace.evidence:type_name -> hoptrace.v1.ArchivedEvidence
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_storage_proto_init() }
@@ -1919,14 +2008,14 @@ func file_hoptrace_v1_storage_proto_init() {
 	file_hoptrace_v1_api_proto_init()
 	file_hoptrace_v1_archive_proto_init()
 	file_hoptrace_v1_collector_proto_init()
-	file_hoptrace_v1_storage_proto_msgTypes[7].OneofWrappers = []any{
+	file_hoptrace_v1_storage_proto_msgTypes[8].OneofWrappers = []any{
 		(*StoredCommand_Creation)(nil),
 		(*StoredCommand_Update)(nil),
 		(*StoredCommand_Removal)(nil),
 		(*StoredCommand_Closure)(nil),
 		(*StoredCommand_ClosureExpiry)(nil),
 	}
-	file_hoptrace_v1_storage_proto_msgTypes[16].OneofWrappers = []any{
+	file_hoptrace_v1_storage_proto_msgTypes[17].OneofWrappers = []any{
 		(*BackupRecord_TagSpace)(nil),
 		(*BackupRecord_Trace)(nil),
 		(*BackupRecord_Value)(nil),
@@ -1935,14 +2024,14 @@ func file_hoptrace_v1_storage_proto_init() {
 		(*BackupRecord_Archive)(nil),
 		(*BackupRecord_Archived)(nil),
 	}
-	file_hoptrace_v1_storage_proto_msgTypes[20].OneofWrappers = []any{}
+	file_hoptrace_v1_storage_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_storage_proto_rawDesc), len(file_hoptrace_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

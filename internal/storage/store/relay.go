@@ -1,0 +1,83 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+const (
+	// relayTimeout equals the delay after which a direct write is sent again, so a leader's failure costs no more time.
+	relayTimeout = 200 * time.Millisecond
+	// After a failure, as with a slow store or a leader of release 0.3.0, writes are direct for relayRetryDelay.
+	relayRetryDelay = 3 * time.Second
+	// Above maxRelayedBytes, the fixed cost of a proposal is a small part of a batch's.
+	maxRelayedBytes = 128 << 10
+)
+
+// Relay carries requests to the controller whose member leads etcd.
+type Relay interface {
+	// SendToLeader returns the answer of that controller's handler, which may be this one's. It fails if there is no other member.
+	SendToLeader(ctx context.Context, request []byte) ([]byte, error)
+	// SetLeaderHandler sets this controller's handler.
+	SetLeaderHandler(handle func(ctx context.Context, request []byte) ([]byte, error))
+}
+
+type relayClient struct {
+	Relay
+	// retryTime is nil until a request has failed.
+	retryTime atomic.Pointer[time.Time]
+}
+
+// UseRelay makes s send its batches and heartbeats through the leader, and combine those of others while it is the leader.
+func (s *Store) UseRelay(relay Relay) {
+	relay.SetLeaderHandler(s.handleRelayedPart)
+	s.relay.Store(&relayClient{Relay: relay})
+}
+
+// handleRelayedPart answers a pb.WritePart with the result of combinePart as a varint.
+func (s *Store) handleRelayedPart(ctx context.Context, request []byte) ([]byte, error) {
+	part := &pb.WritePart{}
+	if err := proto.Unmarshal(request, part); err != nil {
+		return nil, err
+	}
+	return binary.AppendVarint(nil, s.combinePart(ctx, part)), nil
+}
+
+// relayPart returns the revision at which the leader has stored part, or 0. After 0 the part may still be stored.
+func (s *Store) relayPart(ctx context.Context, part *pb.WritePart) (revision int64) {
+	relay := s.relay.Load()
+	if relay == nil || len(part.GetCommands()) > maxRelayedBytes {
+		return 0
+	}
+	if retryTime := relay.retryTime.Load(); retryTime != nil && time.Now().Before(*retryTime) {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	answer, err := proto.Marshal(part)
+	if err == nil {
+		answer, err = relay.SendToLeader(ctx, answer)
+	}
+	if err != nil || ctx.Err() != nil {
+		relay.retryTime.Store(new(time.Now().Add(relayRetryDelay)))
+	}
+	if err == nil {
+		revision, _ = binary.Varint(answer)
+	}
+	return revision
+}
+
+// writeThroughLeader is writeParts for one part. Only a direct write reports a failed guard, so that another controller's
+// guard never fails this one's commands. Commands that are stored twice are rejected or harmless the second time.
+func (s *Store) writeThroughLeader(ctx context.Context, part *pb.WritePart) (revision int64, isStored bool, err error) {
+	if revision = s.relayPart(ctx, part); revision > 0 {
+		return revision, true, nil
+	}
+	return s.writeParts(ctx, part)
+}
