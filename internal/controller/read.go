@@ -61,6 +61,7 @@ func (c *Controller) GetTrace(ctx context.Context, request *connect.Request[pb.G
 func (c *Controller) waitForVerdict(
 	ctx context.Context, tag mark.Tag, includeEvidence bool, wait time.Duration, onRunning func(*pb.Trace),
 ) (*pb.Trace, error) {
+	readContext := store.WithCallStart(ctx, time.Now())
 	subscription, unsubscribe := c.running.Subscribe(tag)
 	defer unsubscribe()
 	timer := time.NewTimer(wait)
@@ -68,7 +69,7 @@ func (c *Controller) waitForVerdict(
 	// A caller that only waits for a running trace needs no read before the verdict.
 	for mustRead := !subscription.WasRunning || wait == 0 || onRunning != nil; ; mustRead = true {
 		if mustRead {
-			trace, err := c.readTrace(ctx, tag, includeEvidence)
+			trace, err := c.readTrace(readContext, tag, includeEvidence)
 			if err != nil || trace.GetVerdict() != nil || wait == 0 {
 				return trace, err
 			}
@@ -80,7 +81,7 @@ func (c *Controller) waitForVerdict(
 		select {
 		case <-subscription.Changed:
 		case <-timer.C:
-			wait = 0
+			wait, readContext = 0, ctx // An answer without a verdict holds for the end of the wait.
 		case <-subscription.Outage:
 			return nil, fmt.Errorf("%w: this controller has lost contact with it", store.ErrUnavailable)
 		case <-c.stopped:

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"sync"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -15,7 +16,9 @@ import (
 type barrier struct {
 	requested chan struct{}
 
-	mutex sync.Mutex // Guards next.
+	mutex sync.Mutex // Guards next and latest.
+	// latest is the last round that has succeeded, or nil.
+	latest *barrierRound
 	// next is nil unless a caller waits for a read that has not started.
 	next *barrierRound
 }
@@ -25,6 +28,33 @@ type barrierRound struct {
 	done    chan struct{}
 	version version
 	err     error
+	// version has every write that returned before startTime.
+	startTime time.Time
+}
+
+// maxSharedRoundAge bounds the age of a finished round that a caller uses, because a restore makes its version unreachable.
+const maxSharedRoundAge = time.Second
+
+type callStartKey struct{}
+
+// WithCallStart returns a context for the reads of a call that began at startTime. They are linearizable within that
+// call, so a call that has waited needs no quorum round of its own.
+func WithCallStart(ctx context.Context, startTime time.Time) context.Context {
+	return context.WithValue(ctx, callStartKey{}, startTime)
+}
+
+// findFinishedRound returns a recent round that started after the call of ctx did, or nil.
+func (b *barrier) findFinishedRound(ctx context.Context) *barrierRound {
+	callStart, isSet := ctx.Value(callStartKey{}).(time.Time)
+	if !isSet {
+		return nil
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.latest == nil || !b.latest.startTime.After(callStart) || time.Since(b.latest.startTime) > maxSharedRoundAge {
+		return nil
+	}
+	return b.latest
 }
 
 func (s *Store) runBarrier(ctx context.Context) {
@@ -37,20 +67,26 @@ func (s *Store) runBarrier(ctx context.Context) {
 		}
 		b.mutex.Lock()
 		round := b.next
-		b.next = nil
+		b.next, round.startTime = nil, time.Now()
 		b.mutex.Unlock()
 		// Read repeats its request by itself. With a timeout, a member whose rounds take longer would answer no caller.
 		response, err := s.Read(ctx, clientv3.OpGet(layout.TagSpaceKey))
 		if round.err = err; err == nil {
 			round.version = version{response.Header.Revision, string(kv.GetValue(response.Responses[0]))}
+			b.mutex.Lock()
+			b.latest = round
+			b.mutex.Unlock()
 		}
 		close(round.done)
 	}
 }
 
-// readVersion returns a version with every write that returned before the call. It retries until ctx ends.
+// readVersion returns a version with every write that returned before the call, or before the time of WithCallStart. It retries until ctx ends.
 func (s *Store) readVersion(ctx context.Context) (version, error) {
 	b := &s.barrier
+	if round := b.findFinishedRound(ctx); round != nil {
+		return round.version, nil
+	}
 	b.mutex.Lock()
 	if b.next == nil {
 		b.next = &barrierRound{done: make(chan struct{})}
