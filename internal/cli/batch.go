@@ -101,6 +101,8 @@ func (s *session) runBatch(rows []batchRow, options *submitOptions) {
 			return isOwn
 		})
 	})()
+	bulk := s.client.NewBulk(s.ctx, !options.noWait)
+	defer bulk.Close()
 	submissions := semaphore.NewWeighted(maxConcurrentSubmissionCount)
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -114,7 +116,7 @@ func (s *session) runBatch(rows []batchRow, options *submitOptions) {
 			// At an admission limit a row waits for as long as the batch's own traces occupy slots, or did when it was refused.
 			for {
 				earlierVerdictCount := verdictCount.Load()
-				row.trace, row.err = s.createTrace(row.request, key, options.isKeyGenerated)
+				row.trace, row.err = bulk.CreateTrace(s.ctx, row.request, key, options.isKeyGenerated)
 				if connect.CodeOf(row.err) != connect.CodeResourceExhausted || waitingCount.Load() == 0 && verdictCount.Load() == earlierVerdictCount {
 					break
 				}
@@ -133,7 +135,7 @@ func (s *session) runBatch(rows []batchRow, options *submitOptions) {
 			waitingCount.Add(1)
 			defer waitingCount.Add(-1)
 			var decided *pb.Trace
-			if decided, row.err = s.client.WaitForVerdict(s.ctx, row.trace.GetId(), false); row.err == nil {
+			if decided, row.err = bulk.WaitForVerdict(s.ctx, row.trace); row.err == nil {
 				row.trace = decided
 				verdictCount.Add(1)
 			}

@@ -66,6 +66,7 @@ type Controller struct {
 	retries     retrySchedule
 	// streams limits the calls of WatchTrace, and waits those of GetTrace that wait.
 	streams, waits *waiterLimiter
+	verdictStreams *waiterLimiter
 	watches        sharedWatches
 	reads          readQueues
 	// stopped is closed when Run returns, and ends the calls that wait.
@@ -89,8 +90,9 @@ func New(config Config) (*Controller, error) {
 	c := &Controller{
 		config: config, store: config.Store, archive: config.Archive, running: config.Store.NewRunningTraces(),
 		importSlot: make(chan struct{}, 1), submissions: submissionLimiter{limit: maxSubmissionCount}, stopped: make(chan struct{}),
-		streams: newWaiterLimiter("streams", maxStreamsPerCaller),
-		waits:   newWaiterLimiter("waiting calls", config.Limits.MaxRunningTraces+maxWaitersPerTrace),
+		streams:        newWaiterLimiter("streams", maxStreamsPerCaller),
+		verdictStreams: newWaiterLimiter("streams of verdicts", maxVerdictStreamsPerCaller),
+		waits:          newWaiterLimiter("waiting calls", config.Limits.MaxRunningTraces+maxWaitersPerTrace),
 	}
 	c.commits = commitservice.New(commitservice.Config{
 		Store: config.Store, Running: c.running, Name: config.Name, Address: config.StoreAddress, SwitchDownAfter: config.SwitchDownAfter,

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"math"
 	"net/http"
 	"time"
 
@@ -19,6 +20,7 @@ type requestLimits struct{ maxBytes, maxDecodedBytes int }
 
 var (
 	smallRequest  = requestLimits{maxBytes: 64 << 10, maxDecodedBytes: 64 << 10}
+	bulkRequest   = requestLimits{maxBytes: 1 << 20, maxDecodedBytes: 2 << 20}
 	updateRequest = requestLimits{maxBytes: 8 << 20, maxDecodedBytes: 8 << 20}
 	importRequest = requestLimits{maxBytes: 8 << 20, maxDecodedBytes: 64 << 20}
 )
@@ -29,6 +31,8 @@ const maxDecodingUpdateCount = 16
 // requiredRoles has the role of every method. It is checked before the request's body is read.
 var requiredRoles = map[string]auth.Role{
 	hoptracev1connect.TraceServiceCreateTraceProcedure:         auth.RoleTracer,
+	hoptracev1connect.TraceServiceCreateTracesProcedure:        auth.RoleTracer,
+	hoptracev1connect.TraceServiceWatchVerdictsProcedure:       auth.RoleViewer,
 	hoptracev1connect.TraceServiceCancelTraceProcedure:         auth.RoleTracer,
 	hoptracev1connect.TraceServiceGetTraceProcedure:            auth.RoleViewer,
 	hoptracev1connect.TraceServiceWatchTraceProcedure:          auth.RoleViewer,
@@ -52,6 +56,11 @@ func (c *Controller) Handler() http.Handler {
 	tracePath, traceHandler := hoptracev1connect.NewTraceServiceHandler(c, newOptions(smallRequest))
 	mux.Handle(tracePath, traceHandler)
 	mux.Handle(hoptracev1connect.TraceServiceWatchTraceProcedure, rpclimit.LimitWriteTime(traceHandler, rpclimit.StreamWriteTimeout))
+	// The replies of the bulk methods are not compressed, because their purpose is to save CPU time.
+	_, streamHandler := hoptracev1connect.NewTraceServiceHandler(c, newOptions(smallRequest), connect.WithCompressMinBytes(math.MaxInt))
+	mux.Handle(hoptracev1connect.TraceServiceWatchVerdictsProcedure, rpclimit.LimitWriteTime(streamHandler, rpclimit.StreamWriteTimeout))
+	_, bulkHandler := hoptracev1connect.NewTraceServiceHandler(c, newOptions(bulkRequest), connect.WithCompressMinBytes(math.MaxInt))
+	mux.Handle(hoptracev1connect.TraceServiceCreateTracesProcedure, bulkHandler)
 	mux.Handle(hoptracev1connect.NewInventoryServiceHandler(c, newOptions(smallRequest)))
 	_, updateHandler := hoptracev1connect.NewInventoryServiceHandler(c, newOptions(updateRequest))
 	mux.Handle(hoptracev1connect.InventoryServiceUpdateInventoryProcedure, limitConcurrency(updateHandler, maxDecodingUpdateCount))

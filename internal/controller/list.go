@@ -74,16 +74,20 @@ func (c *Controller) ListTraces(ctx context.Context, request *connect.Request[pb
 }
 
 // getOmittedCount converts an *archive.IncompleteError to its count, and returns any other error.
-// The count includes the traces of all tenants, so a limited caller learns only that it is not 0.
 func getOmittedCount(caller auth.Identity, err error) (uint64, error) {
 	incomplete, isIncomplete := errors.AsType[*archive.IncompleteError](err)
-	switch {
-	case !isIncomplete:
+	if !isIncomplete {
 		return 0, err
-	case caller.Tenants != nil:
-		return explain.UndisclosedOmissionCount, nil
 	}
-	return incomplete.OmittedCount, nil
+	return discloseOmittedCount(caller, incomplete.OmittedCount), nil
+}
+
+// discloseOmittedCount takes a count of the traces of all tenants. A limited caller learns only whether that is 0.
+func discloseOmittedCount(caller auth.Identity, omittedCount uint64) uint64 {
+	if caller.Tenants != nil && omittedCount > 0 {
+		return explain.UndisclosedOmissionCount
+	}
+	return omittedCount
 }
 
 func parseQuery(request *pb.ListTracesRequest) (archive.Query, error) {

@@ -24,16 +24,28 @@ func (c *Client) CreateTrace(ctx context.Context, request *pb.TraceRequest, idem
 	if idempotencyKey == "" {
 		return c.CreateTraceWithUnusedKey(ctx, request, NewIdempotencyKey())
 	}
-	return c.submitTrace(ctx, request, idempotencyKey, pb.EarlierAttempts_earlier_attempts_unspecified)
+	return c.submitTrace(ctx, request, idempotencyKey, pb.EarlierAttempts_earlier_attempts_unspecified, createSingleTrace)
 }
 
 // CreateTraceWithUnusedKey is CreateTrace for a key that no earlier call has had. An overloaded controller then
 // refuses without reading the store.
 func (c *Client) CreateTraceWithUnusedKey(ctx context.Context, request *pb.TraceRequest, idempotencyKey string) (*pb.Trace, error) {
-	return c.submitTrace(ctx, request, idempotencyKey, pb.EarlierAttempts_none_accepted)
+	return c.submitTrace(ctx, request, idempotencyKey, pb.EarlierAttempts_none_accepted, createSingleTrace)
 }
 
-func (c *Client) submitTrace(ctx context.Context, request *pb.TraceRequest, key string, earlierCalls pb.EarlierAttempts) (*pb.Trace, error) {
+func createSingleTrace(ctx context.Context, target *endpoint, message *pb.CreateTraceRequest) (*pb.Trace, error) {
+	response, err := target.selectService(message).CreateTrace(ctx, connect.NewRequest(message))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg.GetTrace(), nil
+}
+
+// submitTrace makes each attempt with send.
+func (c *Client) submitTrace(
+	ctx context.Context, request *pb.TraceRequest, key string, earlierCalls pb.EarlierAttempts,
+	send func(context.Context, *endpoint, *pb.CreateTraceRequest) (*pb.Trace, error),
+) (*pb.Trace, error) {
 	return retryRefusals(ctx, c, c.pickEndpoint(), func(ctx context.Context, first *endpoint) (*pb.Trace, error) {
 		s := &submission{request: request, key: key, id: 1 + mathrand.Uint64N(math.MaxUint64), earlierCalls: earlierCalls}
 		return raceAttempts(ctx, c, first, func(ctx context.Context, target *endpoint) (*pb.Trace, error) {
@@ -41,11 +53,11 @@ func (c *Client) submitTrace(ctx context.Context, request *pb.TraceRequest, key 
 			if refusal != nil {
 				return nil, refusal
 			}
-			response, err := target.selectService(message).CreateTrace(ctx, connect.NewRequest(message))
+			trace, err := send(ctx, target, message)
 			if err != nil {
 				return nil, s.finishAttempt(message, err)
 			}
-			return response.Msg.GetTrace(), nil
+			return trace, nil
 		})
 	})
 }

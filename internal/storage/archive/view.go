@@ -40,8 +40,9 @@ type view struct {
 	// finishedTags has the tags of traces that are not active.
 	finishedTags *btree.Map[uint64, struct{}]
 	// verdictTimes has the time, on the monotonic clock, at which this controller first saw the verdict of each trace.
-	verdictTimes *btree.Map[uint64, time.Time]
-	nodes        map[string]nodeReport
+	verdictTimes   *btree.Map[uint64, time.Time]
+	recentVerdicts recentVerdicts
+	nodes          map[string]nodeReport
 	// damagedRequestCount is the number of traces with IsRequestDamaged.
 	damagedRequestCount uint64
 }
@@ -103,6 +104,7 @@ func (f *follower) load(ctx context.Context, snapshot *store.Snapshot) error {
 	if err := snapshot.ScanValues(ctx, []string{layout.VerdictPrefix, layout.ActivePrefix}, apply); err != nil {
 		return err
 	}
+	f.next.recentVerdicts = recentVerdicts{startRevision: revision}
 	f.archive.expireOldReports(f.next.nodes)
 	if f.next.head == nil {
 		if err := f.archive.initializeManifest(ctx); err != nil {
@@ -118,6 +120,7 @@ func (f *follower) load(ctx context.Context, snapshot *store.Snapshot) error {
 func (f *follower) publish(revision int64) {
 	published, _ := f.archive.view.get()
 	if f.isChanged {
+		f.next.recentVerdicts.advance(revision)
 		published = new(f.next)
 		f.next.segments, f.next.traces, f.next.finishedTags = published.segments.Copy(), published.traces.Copy(), published.finishedTags.Copy()
 		f.next.verdictTimes = published.verdictTimes.Copy()
@@ -237,6 +240,7 @@ func (f *follower) applyTrace(prefix string, tag uint64, value []byte, isDeleted
 		index.AddVerdict(summary, stored.GetVerdictTime().AsTime(), verdict)
 		f.next.traces.Set(tag, summary)
 		f.next.verdictTimes.Set(tag, time.Now())
+		f.next.recentVerdicts.add(tag, summary.Tenant, summary.Submitter)
 	default:
 		return nil
 	}

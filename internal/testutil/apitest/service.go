@@ -14,6 +14,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/security/auth"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
 )
 
 const pollInterval = 10 * time.Millisecond
@@ -21,6 +22,9 @@ const pollInterval = 10 * time.Millisecond
 // Service is an in-memory TraceService. It starts with the traces of NewExamples. A new trace gets the verdict of
 // the example that its VM names; one of the VM RunningVM runs until it is cancelled or SetVerdict is called.
 type Service struct {
+	// Like a controller of 0.3.0, it lacks the bulk methods.
+	hoptracev1connect.UnimplementedTraceServiceHandler
+
 	mutex    sync.Mutex  // Guards traces and idsByKey.
 	traces   []*pb.Trace // Oldest first.
 	idsByKey map[string]string

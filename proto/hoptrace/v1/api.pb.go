@@ -951,6 +951,344 @@ func (x *CreateTraceResponse) GetIsRepeated() bool {
 	return false
 }
 
+type CreateTracesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      []*CreateTraceRequest  `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateTracesRequest) Reset() {
+	*x = CreateTracesRequest{}
+	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateTracesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateTracesRequest) ProtoMessage() {}
+
+func (x *CreateTracesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateTracesRequest.ProtoReflect.Descriptor instead.
+func (*CreateTracesRequest) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CreateTracesRequest) GetRequests() []*CreateTraceRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type CreateTracesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each request, in their order.
+	Results       []*CreateTraceResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateTracesResponse) Reset() {
+	*x = CreateTracesResponse{}
+	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateTracesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateTracesResponse) ProtoMessage() {}
+
+func (x *CreateTracesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateTracesResponse.ProtoReflect.Descriptor instead.
+func (*CreateTracesResponse) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CreateTracesResponse) GetResults() []*CreateTraceResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// CreateTraceResult has the fields of a CreateTraceResponse, or the error that CreateTrace would have returned.
+type CreateTraceResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Trace         *Trace                 `protobuf:"bytes,1,opt,name=trace,proto3" json:"trace,omitempty"`
+	IsRepeated    bool                   `protobuf:"varint,2,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	Error         *RequestError          `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateTraceResult) Reset() {
+	*x = CreateTraceResult{}
+	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateTraceResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateTraceResult) ProtoMessage() {}
+
+func (x *CreateTraceResult) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateTraceResult.ProtoReflect.Descriptor instead.
+func (*CreateTraceResult) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CreateTraceResult) GetTrace() *Trace {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
+}
+
+func (x *CreateTraceResult) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
+	}
+	return false
+}
+
+func (x *CreateTraceResult) GetError() *RequestError {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+type RequestError struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as "invalid_argument".
+	Code    string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// As the header Retry-After; 0 without one.
+	RetryAfterSeconds uint32 `protobuf:"varint,3,opt,name=retry_after_seconds,json=retryAfterSeconds,proto3" json:"retry_after_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RequestError) Reset() {
+	*x = RequestError{}
+	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestError) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestError) ProtoMessage() {}
+
+func (x *RequestError) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestError.ProtoReflect.Descriptor instead.
+func (*RequestError) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RequestError) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *RequestError) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *RequestError) GetRetryAfterSeconds() uint32 {
+	if x != nil {
+		return x.RetryAfterSeconds
+	}
+	return 0
+}
+
+type WatchVerdictsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the last message that the caller has processed. Without one, the stream has the verdicts after its first message.
+	ResumeToken string `protobuf:"bytes,1,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	// Only traces of this tenant.
+	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Only traces whose submitter has the caller's name.
+	OwnOnly       bool `protobuf:"varint,3,opt,name=own_only,json=ownOnly,proto3" json:"own_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchVerdictsRequest) Reset() {
+	*x = WatchVerdictsRequest{}
+	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchVerdictsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchVerdictsRequest) ProtoMessage() {}
+
+func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchVerdictsRequest.ProtoReflect.Descriptor instead.
+func (*WatchVerdictsRequest) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *WatchVerdictsRequest) GetResumeToken() string {
+	if x != nil {
+		return x.ResumeToken
+	}
+	return ""
+}
+
+func (x *WatchVerdictsRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *WatchVerdictsRequest) GetOwnOnly() bool {
+	if x != nil {
+		return x.OwnOnly
+	}
+	return false
+}
+
+// WatchVerdictsResponse is sent at the start, and then at least every 2 s.
+type WatchVerdictsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without evidence. After a resumption, some may be repeated.
+	Traces      []*Trace `protobuf:"bytes,1,rep,name=traces,proto3" json:"traces,omitempty"`
+	ResumeToken string   `protobuf:"bytes,2,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	// As in ListTracesResponse. It also counts traces that expired before the stream was resumed.
+	OmittedTraceCount uint64 `protobuf:"varint,3,opt,name=omitted_trace_count,json=omittedTraceCount,proto3" json:"omitted_trace_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *WatchVerdictsResponse) Reset() {
+	*x = WatchVerdictsResponse{}
+	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchVerdictsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchVerdictsResponse) ProtoMessage() {}
+
+func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchVerdictsResponse.ProtoReflect.Descriptor instead.
+func (*WatchVerdictsResponse) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *WatchVerdictsResponse) GetTraces() []*Trace {
+	if x != nil {
+		return x.Traces
+	}
+	return nil
+}
+
+func (x *WatchVerdictsResponse) GetResumeToken() string {
+	if x != nil {
+		return x.ResumeToken
+	}
+	return ""
+}
+
+func (x *WatchVerdictsResponse) GetOmittedTraceCount() uint64 {
+	if x != nil {
+		return x.OmittedTraceCount
+	}
+	return 0
+}
+
 type GetTraceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -963,7 +1301,7 @@ type GetTraceRequest struct {
 
 func (x *GetTraceRequest) Reset() {
 	*x = GetTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1313,7 @@ func (x *GetTraceRequest) String() string {
 func (*GetTraceRequest) ProtoMessage() {}
 
 func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1326,7 @@ func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceRequest.ProtoReflect.Descriptor instead.
 func (*GetTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetTraceRequest) GetId() string {
@@ -1021,7 +1359,7 @@ type GetTraceResponse struct {
 
 func (x *GetTraceResponse) Reset() {
 	*x = GetTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1371,7 @@ func (x *GetTraceResponse) String() string {
 func (*GetTraceResponse) ProtoMessage() {}
 
 func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1384,7 @@ func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceResponse.ProtoReflect.Descriptor instead.
 func (*GetTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetTraceResponse) GetTrace() *Trace {
@@ -1083,7 +1421,7 @@ type ListTracesRequest struct {
 
 func (x *ListTracesRequest) Reset() {
 	*x = ListTracesRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1433,7 @@ func (x *ListTracesRequest) String() string {
 func (*ListTracesRequest) ProtoMessage() {}
 
 func (x *ListTracesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1446,7 @@ func (x *ListTracesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTracesRequest.ProtoReflect.Descriptor instead.
 func (*ListTracesRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListTracesRequest) GetPageSize() uint32 {
@@ -1222,7 +1560,7 @@ type ListTracesResponse struct {
 
 func (x *ListTracesResponse) Reset() {
 	*x = ListTracesResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1572,7 @@ func (x *ListTracesResponse) String() string {
 func (*ListTracesResponse) ProtoMessage() {}
 
 func (x *ListTracesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1585,7 @@ func (x *ListTracesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTracesResponse.ProtoReflect.Descriptor instead.
 func (*ListTracesResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListTracesResponse) GetTraces() []*Trace {
@@ -1280,7 +1618,7 @@ type WatchTraceRequest struct {
 
 func (x *WatchTraceRequest) Reset() {
 	*x = WatchTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1630,7 @@ func (x *WatchTraceRequest) String() string {
 func (*WatchTraceRequest) ProtoMessage() {}
 
 func (x *WatchTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1643,7 @@ func (x *WatchTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTraceRequest.ProtoReflect.Descriptor instead.
 func (*WatchTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchTraceRequest) GetId() string {
@@ -1325,7 +1663,7 @@ type WatchTraceResponse struct {
 
 func (x *WatchTraceResponse) Reset() {
 	*x = WatchTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1675,7 @@ func (x *WatchTraceResponse) String() string {
 func (*WatchTraceResponse) ProtoMessage() {}
 
 func (x *WatchTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1688,7 @@ func (x *WatchTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTraceResponse.ProtoReflect.Descriptor instead.
 func (*WatchTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchTraceResponse) GetTrace() *Trace {
@@ -1376,7 +1714,7 @@ type CancelTraceRequest struct {
 
 func (x *CancelTraceRequest) Reset() {
 	*x = CancelTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1726,7 @@ func (x *CancelTraceRequest) String() string {
 func (*CancelTraceRequest) ProtoMessage() {}
 
 func (x *CancelTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1739,7 @@ func (x *CancelTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTraceRequest.ProtoReflect.Descriptor instead.
 func (*CancelTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CancelTraceRequest) GetId() string {
@@ -1420,7 +1758,7 @@ type CancelTraceResponse struct {
 
 func (x *CancelTraceResponse) Reset() {
 	*x = CancelTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1770,7 @@ func (x *CancelTraceResponse) String() string {
 func (*CancelTraceResponse) ProtoMessage() {}
 
 func (x *CancelTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1783,7 @@ func (x *CancelTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTraceResponse.ProtoReflect.Descriptor instead.
 func (*CancelTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CancelTraceResponse) GetTrace() *Trace {
@@ -1469,7 +1807,7 @@ type ListIncidentsRequest struct {
 
 func (x *ListIncidentsRequest) Reset() {
 	*x = ListIncidentsRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1819,7 @@ func (x *ListIncidentsRequest) String() string {
 func (*ListIncidentsRequest) ProtoMessage() {}
 
 func (x *ListIncidentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1832,7 @@ func (x *ListIncidentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncidentsRequest.ProtoReflect.Descriptor instead.
 func (*ListIncidentsRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListIncidentsRequest) GetPeriod() *durationpb.Duration {
@@ -1535,7 +1873,7 @@ type ListIncidentsResponse struct {
 
 func (x *ListIncidentsResponse) Reset() {
 	*x = ListIncidentsResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1885,7 @@ func (x *ListIncidentsResponse) String() string {
 func (*ListIncidentsResponse) ProtoMessage() {}
 
 func (x *ListIncidentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1898,7 @@ func (x *ListIncidentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncidentsResponse.ProtoReflect.Descriptor instead.
 func (*ListIncidentsResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListIncidentsResponse) GetIncidents() []*Incident {
@@ -1624,7 +1962,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1974,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1987,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Incident) GetSite() *LossSite {
@@ -1773,7 +2111,7 @@ type CommonCause struct {
 
 func (x *CommonCause) Reset() {
 	*x = CommonCause{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +2123,7 @@ func (x *CommonCause) String() string {
 func (*CommonCause) ProtoMessage() {}
 
 func (x *CommonCause) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +2136,7 @@ func (x *CommonCause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommonCause.ProtoReflect.Descriptor instead.
 func (*CommonCause) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CommonCause) GetScope() CauseScope {
@@ -1844,7 +2182,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +2194,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2207,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 type GetStatusResponse struct {
@@ -1897,7 +2235,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2247,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2260,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetStatusResponse) GetVersion() string {
@@ -2045,7 +2383,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2395,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2408,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ArchiveStatus) GetLocation() string {
@@ -2159,7 +2497,7 @@ type ArchiveNodeStatus struct {
 
 func (x *ArchiveNodeStatus) Reset() {
 	*x = ArchiveNodeStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2509,7 @@ func (x *ArchiveNodeStatus) String() string {
 func (*ArchiveNodeStatus) ProtoMessage() {}
 
 func (x *ArchiveNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2522,7 @@ func (x *ArchiveNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveNodeStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveNodeStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ArchiveNodeStatus) GetName() string {
@@ -2242,7 +2580,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2592,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2605,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -2320,7 +2658,7 @@ type CollectorStatus struct {
 
 func (x *CollectorStatus) Reset() {
 	*x = CollectorStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[23]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2670,7 @@ func (x *CollectorStatus) String() string {
 func (*CollectorStatus) ProtoMessage() {}
 
 func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[23]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2683,7 @@ func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorStatus.ProtoReflect.Descriptor instead.
 func (*CollectorStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CollectorStatus) GetName() string {
@@ -2460,7 +2798,28 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x13CreateTraceResponse\x12(\n" +
 	"\x05trace\x18\x01 \x01(\v2\x12.hoptrace.v1.TraceR\x05trace\x12\x1f\n" +
 	"\vis_repeated\x18\x02 \x01(\bR\n" +
-	"isRepeated\"{\n" +
+	"isRepeated\"R\n" +
+	"\x13CreateTracesRequest\x12;\n" +
+	"\brequests\x18\x01 \x03(\v2\x1f.hoptrace.v1.CreateTraceRequestR\brequests\"P\n" +
+	"\x14CreateTracesResponse\x128\n" +
+	"\aresults\x18\x01 \x03(\v2\x1e.hoptrace.v1.CreateTraceResultR\aresults\"\x8f\x01\n" +
+	"\x11CreateTraceResult\x12(\n" +
+	"\x05trace\x18\x01 \x01(\v2\x12.hoptrace.v1.TraceR\x05trace\x12\x1f\n" +
+	"\vis_repeated\x18\x02 \x01(\bR\n" +
+	"isRepeated\x12/\n" +
+	"\x05error\x18\x03 \x01(\v2\x19.hoptrace.v1.RequestErrorR\x05error\"l\n" +
+	"\fRequestError\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12.\n" +
+	"\x13retry_after_seconds\x18\x03 \x01(\rR\x11retryAfterSeconds\"l\n" +
+	"\x14WatchVerdictsRequest\x12!\n" +
+	"\fresume_token\x18\x01 \x01(\tR\vresumeToken\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x19\n" +
+	"\bown_only\x18\x03 \x01(\bR\aownOnly\"\x96\x01\n" +
+	"\x15WatchVerdictsResponse\x12*\n" +
+	"\x06traces\x18\x01 \x03(\v2\x12.hoptrace.v1.TraceR\x06traces\x12!\n" +
+	"\fresume_token\x18\x02 \x01(\tR\vresumeToken\x12.\n" +
+	"\x13omitted_trace_count\x18\x03 \x01(\x04R\x11omittedTraceCount\"{\n" +
 	"\x0fGetTraceRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12)\n" +
@@ -2619,14 +2978,16 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\tCPUSupply\x12\x12\n" +
 	"\x0ecpu_sufficient\x10\x00\x12\x13\n" +
 	"\x0fcpu_constrained\x10\x01\x12\x0f\n" +
-	"\vcpu_starved\x10\x022\xbf\x04\n" +
+	"\vcpu_starved\x10\x022\xee\x05\n" +
 	"\fTraceService\x12P\n" +
-	"\vCreateTrace\x12\x1f.hoptrace.v1.CreateTraceRequest\x1a .hoptrace.v1.CreateTraceResponse\x12G\n" +
+	"\vCreateTrace\x12\x1f.hoptrace.v1.CreateTraceRequest\x1a .hoptrace.v1.CreateTraceResponse\x12S\n" +
+	"\fCreateTraces\x12 .hoptrace.v1.CreateTracesRequest\x1a!.hoptrace.v1.CreateTracesResponse\x12G\n" +
 	"\bGetTrace\x12\x1c.hoptrace.v1.GetTraceRequest\x1a\x1d.hoptrace.v1.GetTraceResponse\x12M\n" +
 	"\n" +
 	"ListTraces\x12\x1e.hoptrace.v1.ListTracesRequest\x1a\x1f.hoptrace.v1.ListTracesResponse\x12O\n" +
 	"\n" +
-	"WatchTrace\x12\x1e.hoptrace.v1.WatchTraceRequest\x1a\x1f.hoptrace.v1.WatchTraceResponse0\x01\x12P\n" +
+	"WatchTrace\x12\x1e.hoptrace.v1.WatchTraceRequest\x1a\x1f.hoptrace.v1.WatchTraceResponse0\x01\x12X\n" +
+	"\rWatchVerdicts\x12!.hoptrace.v1.WatchVerdictsRequest\x1a\".hoptrace.v1.WatchVerdictsResponse0\x01\x12P\n" +
 	"\vCancelTrace\x12\x1f.hoptrace.v1.CancelTraceRequest\x1a .hoptrace.v1.CancelTraceResponse\x12V\n" +
 	"\rListIncidents\x12!.hoptrace.v1.ListIncidentsRequest\x1a\".hoptrace.v1.ListIncidentsResponse\x12J\n" +
 	"\tGetStatus\x12\x1d.hoptrace.v1.GetStatusRequest\x1a\x1e.hoptrace.v1.GetStatusResponseB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
@@ -2644,7 +3005,7 @@ func file_hoptrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_hoptrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_hoptrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_hoptrace_v1_api_proto_goTypes = []any{
 	(Directions)(0),               // 0: hoptrace.v1.Directions
 	(EarlierAttempts)(0),          // 1: hoptrace.v1.EarlierAttempts
@@ -2657,107 +3018,122 @@ var file_hoptrace_v1_api_proto_goTypes = []any{
 	(*RuleOwner)(nil),             // 8: hoptrace.v1.RuleOwner
 	(*CreateTraceRequest)(nil),    // 9: hoptrace.v1.CreateTraceRequest
 	(*CreateTraceResponse)(nil),   // 10: hoptrace.v1.CreateTraceResponse
-	(*GetTraceRequest)(nil),       // 11: hoptrace.v1.GetTraceRequest
-	(*GetTraceResponse)(nil),      // 12: hoptrace.v1.GetTraceResponse
-	(*ListTracesRequest)(nil),     // 13: hoptrace.v1.ListTracesRequest
-	(*ListTracesResponse)(nil),    // 14: hoptrace.v1.ListTracesResponse
-	(*WatchTraceRequest)(nil),     // 15: hoptrace.v1.WatchTraceRequest
-	(*WatchTraceResponse)(nil),    // 16: hoptrace.v1.WatchTraceResponse
-	(*CancelTraceRequest)(nil),    // 17: hoptrace.v1.CancelTraceRequest
-	(*CancelTraceResponse)(nil),   // 18: hoptrace.v1.CancelTraceResponse
-	(*ListIncidentsRequest)(nil),  // 19: hoptrace.v1.ListIncidentsRequest
-	(*ListIncidentsResponse)(nil), // 20: hoptrace.v1.ListIncidentsResponse
-	(*Incident)(nil),              // 21: hoptrace.v1.Incident
-	(*CommonCause)(nil),           // 22: hoptrace.v1.CommonCause
-	(*GetStatusRequest)(nil),      // 23: hoptrace.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 24: hoptrace.v1.GetStatusResponse
-	(*ArchiveStatus)(nil),         // 25: hoptrace.v1.ArchiveStatus
-	(*ArchiveNodeStatus)(nil),     // 26: hoptrace.v1.ArchiveNodeStatus
-	(*ControllerStatus)(nil),      // 27: hoptrace.v1.ControllerStatus
-	(*CollectorStatus)(nil),       // 28: hoptrace.v1.CollectorStatus
-	(*Flow)(nil),                  // 29: hoptrace.v1.Flow
-	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
-	(*PacketFilter)(nil),          // 31: hoptrace.v1.PacketFilter
-	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
-	(*Verdict)(nil),               // 33: hoptrace.v1.Verdict
-	(*Evidence)(nil),              // 34: hoptrace.v1.Evidence
-	(*LateRecords)(nil),           // 35: hoptrace.v1.LateRecords
-	(*Uncertainty)(nil),           // 36: hoptrace.v1.Uncertainty
-	(Direction)(0),                // 37: hoptrace.v1.Direction
-	(Outcome)(0),                  // 38: hoptrace.v1.Outcome
-	(*Progress)(nil),              // 39: hoptrace.v1.Progress
-	(*UnreachableSwitch)(nil),     // 40: hoptrace.v1.UnreachableSwitch
-	(*LossSite)(nil),              // 41: hoptrace.v1.LossSite
+	(*CreateTracesRequest)(nil),   // 11: hoptrace.v1.CreateTracesRequest
+	(*CreateTracesResponse)(nil),  // 12: hoptrace.v1.CreateTracesResponse
+	(*CreateTraceResult)(nil),     // 13: hoptrace.v1.CreateTraceResult
+	(*RequestError)(nil),          // 14: hoptrace.v1.RequestError
+	(*WatchVerdictsRequest)(nil),  // 15: hoptrace.v1.WatchVerdictsRequest
+	(*WatchVerdictsResponse)(nil), // 16: hoptrace.v1.WatchVerdictsResponse
+	(*GetTraceRequest)(nil),       // 17: hoptrace.v1.GetTraceRequest
+	(*GetTraceResponse)(nil),      // 18: hoptrace.v1.GetTraceResponse
+	(*ListTracesRequest)(nil),     // 19: hoptrace.v1.ListTracesRequest
+	(*ListTracesResponse)(nil),    // 20: hoptrace.v1.ListTracesResponse
+	(*WatchTraceRequest)(nil),     // 21: hoptrace.v1.WatchTraceRequest
+	(*WatchTraceResponse)(nil),    // 22: hoptrace.v1.WatchTraceResponse
+	(*CancelTraceRequest)(nil),    // 23: hoptrace.v1.CancelTraceRequest
+	(*CancelTraceResponse)(nil),   // 24: hoptrace.v1.CancelTraceResponse
+	(*ListIncidentsRequest)(nil),  // 25: hoptrace.v1.ListIncidentsRequest
+	(*ListIncidentsResponse)(nil), // 26: hoptrace.v1.ListIncidentsResponse
+	(*Incident)(nil),              // 27: hoptrace.v1.Incident
+	(*CommonCause)(nil),           // 28: hoptrace.v1.CommonCause
+	(*GetStatusRequest)(nil),      // 29: hoptrace.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 30: hoptrace.v1.GetStatusResponse
+	(*ArchiveStatus)(nil),         // 31: hoptrace.v1.ArchiveStatus
+	(*ArchiveNodeStatus)(nil),     // 32: hoptrace.v1.ArchiveNodeStatus
+	(*ControllerStatus)(nil),      // 33: hoptrace.v1.ControllerStatus
+	(*CollectorStatus)(nil),       // 34: hoptrace.v1.CollectorStatus
+	(*Flow)(nil),                  // 35: hoptrace.v1.Flow
+	(*durationpb.Duration)(nil),   // 36: google.protobuf.Duration
+	(*PacketFilter)(nil),          // 37: hoptrace.v1.PacketFilter
+	(*timestamppb.Timestamp)(nil), // 38: google.protobuf.Timestamp
+	(*Verdict)(nil),               // 39: hoptrace.v1.Verdict
+	(*Evidence)(nil),              // 40: hoptrace.v1.Evidence
+	(*LateRecords)(nil),           // 41: hoptrace.v1.LateRecords
+	(*Uncertainty)(nil),           // 42: hoptrace.v1.Uncertainty
+	(Direction)(0),                // 43: hoptrace.v1.Direction
+	(Outcome)(0),                  // 44: hoptrace.v1.Outcome
+	(*Progress)(nil),              // 45: hoptrace.v1.Progress
+	(*UnreachableSwitch)(nil),     // 46: hoptrace.v1.UnreachableSwitch
+	(*LossSite)(nil),              // 47: hoptrace.v1.LossSite
 }
 var file_hoptrace_v1_api_proto_depIdxs = []int32{
-	29, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
-	30, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
-	30, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
+	35, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
+	36, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
+	36, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
 	0,  // 3: hoptrace.v1.TraceRequest.directions:type_name -> hoptrace.v1.Directions
-	31, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
+	37, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
 	5,  // 5: hoptrace.v1.Trace.request:type_name -> hoptrace.v1.TraceRequest
-	32, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
-	33, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
-	32, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
-	34, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
-	35, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
-	36, // 11: hoptrace.v1.Trace.notices:type_name -> hoptrace.v1.Uncertainty
+	38, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
+	39, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
+	38, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
+	40, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
+	41, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
+	42, // 11: hoptrace.v1.Trace.notices:type_name -> hoptrace.v1.Uncertainty
 	8,  // 12: hoptrace.v1.Trace.rule_owners:type_name -> hoptrace.v1.RuleOwner
 	7,  // 13: hoptrace.v1.Trace.wording:type_name -> hoptrace.v1.Wording
-	37, // 14: hoptrace.v1.RuleOwner.direction:type_name -> hoptrace.v1.Direction
+	43, // 14: hoptrace.v1.RuleOwner.direction:type_name -> hoptrace.v1.Direction
 	5,  // 15: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
 	1,  // 16: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
 	6,  // 17: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	30, // 18: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
-	6,  // 19: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	38, // 20: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
-	32, // 21: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
-	32, // 22: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
-	32, // 23: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
-	6,  // 24: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
-	6,  // 25: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	39, // 26: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
-	6,  // 27: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	30, // 28: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
-	21, // 29: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
-	40, // 30: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	41, // 31: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
-	32, // 32: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
-	32, // 33: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
-	36, // 34: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
-	22, // 35: hoptrace.v1.Incident.common_cause:type_name -> hoptrace.v1.CommonCause
-	21, // 36: hoptrace.v1.Incident.members:type_name -> hoptrace.v1.Incident
-	40, // 37: hoptrace.v1.Incident.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	2,  // 38: hoptrace.v1.CommonCause.scope:type_name -> hoptrace.v1.CauseScope
-	3,  // 39: hoptrace.v1.CommonCause.symptom:type_name -> hoptrace.v1.CauseSymptom
-	27, // 40: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
-	28, // 41: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
-	25, // 42: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
-	40, // 43: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	30, // 44: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
-	30, // 45: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
-	26, // 46: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
-	30, // 47: hoptrace.v1.CollectorStatus.queue_age:type_name -> google.protobuf.Duration
-	4,  // 48: hoptrace.v1.CollectorStatus.cpu_supply:type_name -> hoptrace.v1.CPUSupply
-	9,  // 49: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
-	11, // 50: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
-	13, // 51: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
-	15, // 52: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
-	17, // 53: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
-	19, // 54: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
-	23, // 55: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
-	10, // 56: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
-	12, // 57: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
-	14, // 58: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
-	16, // 59: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
-	18, // 60: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
-	20, // 61: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
-	24, // 62: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
-	56, // [56:63] is the sub-list for method output_type
-	49, // [49:56] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	9,  // 18: hoptrace.v1.CreateTracesRequest.requests:type_name -> hoptrace.v1.CreateTraceRequest
+	13, // 19: hoptrace.v1.CreateTracesResponse.results:type_name -> hoptrace.v1.CreateTraceResult
+	6,  // 20: hoptrace.v1.CreateTraceResult.trace:type_name -> hoptrace.v1.Trace
+	14, // 21: hoptrace.v1.CreateTraceResult.error:type_name -> hoptrace.v1.RequestError
+	6,  // 22: hoptrace.v1.WatchVerdictsResponse.traces:type_name -> hoptrace.v1.Trace
+	36, // 23: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
+	6,  // 24: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	44, // 25: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
+	38, // 26: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
+	38, // 27: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
+	38, // 28: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
+	6,  // 29: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
+	6,  // 30: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	45, // 31: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
+	6,  // 32: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	36, // 33: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
+	27, // 34: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
+	46, // 35: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	47, // 36: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
+	38, // 37: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
+	38, // 38: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
+	42, // 39: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
+	28, // 40: hoptrace.v1.Incident.common_cause:type_name -> hoptrace.v1.CommonCause
+	27, // 41: hoptrace.v1.Incident.members:type_name -> hoptrace.v1.Incident
+	46, // 42: hoptrace.v1.Incident.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	2,  // 43: hoptrace.v1.CommonCause.scope:type_name -> hoptrace.v1.CauseScope
+	3,  // 44: hoptrace.v1.CommonCause.symptom:type_name -> hoptrace.v1.CauseSymptom
+	33, // 45: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
+	34, // 46: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
+	31, // 47: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
+	46, // 48: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	36, // 49: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
+	36, // 50: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
+	32, // 51: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
+	36, // 52: hoptrace.v1.CollectorStatus.queue_age:type_name -> google.protobuf.Duration
+	4,  // 53: hoptrace.v1.CollectorStatus.cpu_supply:type_name -> hoptrace.v1.CPUSupply
+	9,  // 54: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
+	11, // 55: hoptrace.v1.TraceService.CreateTraces:input_type -> hoptrace.v1.CreateTracesRequest
+	17, // 56: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
+	19, // 57: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
+	21, // 58: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
+	15, // 59: hoptrace.v1.TraceService.WatchVerdicts:input_type -> hoptrace.v1.WatchVerdictsRequest
+	23, // 60: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
+	25, // 61: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
+	29, // 62: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
+	10, // 63: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
+	12, // 64: hoptrace.v1.TraceService.CreateTraces:output_type -> hoptrace.v1.CreateTracesResponse
+	18, // 65: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
+	20, // 66: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
+	22, // 67: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
+	16, // 68: hoptrace.v1.TraceService.WatchVerdicts:output_type -> hoptrace.v1.WatchVerdictsResponse
+	24, // 69: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
+	26, // 70: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
+	30, // 71: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
+	63, // [63:72] is the sub-list for method output_type
+	54, // [54:63] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_api_proto_init() }
@@ -2769,14 +3145,14 @@ func file_hoptrace_v1_api_proto_init() {
 	file_hoptrace_v1_evidence_proto_init()
 	file_hoptrace_v1_record_proto_init()
 	file_hoptrace_v1_verdict_proto_init()
-	file_hoptrace_v1_api_proto_msgTypes[21].OneofWrappers = []any{}
+	file_hoptrace_v1_api_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_api_proto_rawDesc), len(file_hoptrace_v1_api_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   24,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

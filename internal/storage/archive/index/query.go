@@ -47,10 +47,8 @@ func (q *Query) Matches(summary *Summary) bool {
 	switch {
 	case q.VM != "" && summary.VM != q.VM && (len(q.VM) != len(summary.VM)+1+len(summary.NIC) || q.VM != summary.VM+"/"+summary.NIC),
 		q.NIC != "" && summary.NIC != q.NIC,
-		q.Tenant != "" && !strings.EqualFold(summary.Tenant, q.Tenant),
-		q.Submitter != "" && !strings.EqualFold(summary.Submitter, q.Submitter),
+		!q.MatchesOwner(summary.Tenant, summary.Submitter),
 		q.SwitchID != "" && !slices.ContainsFunc(summary.SwitchIDs, func(id string) bool { return strings.EqualFold(id, q.SwitchID) }),
-		q.AllowedTenants != nil && !slices.Contains(q.AllowedTenants, summary.Tenant),
 		q.Outcome != pb.Outcome_outcome_unspecified && summary.Outcome != q.Outcome,
 		len(q.IncidentKeys) > 0 && !slices.ContainsFunc(summary.Incidents, q.selectsShare),
 		q.RunningOnly && summary.HasVerdict,
@@ -59,6 +57,12 @@ func (q *Query) Matches(summary *Summary) bool {
 		return false
 	}
 	return q.overlaps(bounds{minTag: summary.Tag, minSubmitTime: summary.SubmitTime, maxSubmitTime: summary.SubmitTime, maxVerdictTime: summary.VerdictTime})
+}
+
+// MatchesOwner applies only Tenant, Submitter and AllowedTenants.
+func (q *Query) MatchesOwner(tenant, submitter string) bool {
+	return (q.Tenant == "" || strings.EqualFold(tenant, q.Tenant)) && (q.Submitter == "" || strings.EqualFold(submitter, q.Submitter)) &&
+		(q.AllowedTenants == nil || slices.Contains(q.AllowedTenants, tenant))
 }
 
 func (q *Query) selectsShare(share *pb.IncidentShare) bool {

@@ -36,12 +36,18 @@ const (
 	// TraceServiceCreateTraceProcedure is the fully-qualified name of the TraceService's CreateTrace
 	// RPC.
 	TraceServiceCreateTraceProcedure = "/hoptrace.v1.TraceService/CreateTrace"
+	// TraceServiceCreateTracesProcedure is the fully-qualified name of the TraceService's CreateTraces
+	// RPC.
+	TraceServiceCreateTracesProcedure = "/hoptrace.v1.TraceService/CreateTraces"
 	// TraceServiceGetTraceProcedure is the fully-qualified name of the TraceService's GetTrace RPC.
 	TraceServiceGetTraceProcedure = "/hoptrace.v1.TraceService/GetTrace"
 	// TraceServiceListTracesProcedure is the fully-qualified name of the TraceService's ListTraces RPC.
 	TraceServiceListTracesProcedure = "/hoptrace.v1.TraceService/ListTraces"
 	// TraceServiceWatchTraceProcedure is the fully-qualified name of the TraceService's WatchTrace RPC.
 	TraceServiceWatchTraceProcedure = "/hoptrace.v1.TraceService/WatchTrace"
+	// TraceServiceWatchVerdictsProcedure is the fully-qualified name of the TraceService's
+	// WatchVerdicts RPC.
+	TraceServiceWatchVerdictsProcedure = "/hoptrace.v1.TraceService/WatchVerdicts"
 	// TraceServiceCancelTraceProcedure is the fully-qualified name of the TraceService's CancelTrace
 	// RPC.
 	TraceServiceCancelTraceProcedure = "/hoptrace.v1.TraceService/CancelTrace"
@@ -56,11 +62,15 @@ const (
 type TraceServiceClient interface {
 	// CreateTrace returns after the trace is durable.
 	CreateTrace(context.Context, *connect.Request[v1.CreateTraceRequest]) (*connect.Response[v1.CreateTraceResponse], error)
+	// CreateTraces is CreateTrace for up to 256 requests. Each succeeds or fails by itself.
+	CreateTraces(context.Context, *connect.Request[v1.CreateTracesRequest]) (*connect.Response[v1.CreateTracesResponse], error)
 	GetTrace(context.Context, *connect.Request[v1.GetTraceRequest]) (*connect.Response[v1.GetTraceResponse], error)
 	// ListTraces returns the newest traces first.
 	ListTraces(context.Context, *connect.Request[v1.ListTracesRequest]) (*connect.Response[v1.ListTracesResponse], error)
 	// WatchTrace streams provisional progress, and ends with a message whose trace has its verdict.
 	WatchTrace(context.Context, *connect.Request[v1.WatchTraceRequest]) (*connect.ServerStreamForClient[v1.WatchTraceResponse], error)
+	// WatchVerdicts streams every trace that gets its verdict, at least once. Any controller can resume the stream.
+	WatchVerdicts(context.Context, *connect.Request[v1.WatchVerdictsRequest]) (*connect.ServerStreamForClient[v1.WatchVerdictsResponse], error)
 	// CancelTrace asks for the verdict now. It does nothing to a trace that has one.
 	CancelTrace(context.Context, *connect.Request[v1.CancelTraceRequest]) (*connect.Response[v1.CancelTraceResponse], error)
 	// ListIncidents groups recent verdicts by the loss site that they name.
@@ -85,6 +95,12 @@ func NewTraceServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(traceServiceMethods.ByName("CreateTrace")),
 			connect.WithClientOptions(opts...),
 		),
+		createTraces: connect.NewClient[v1.CreateTracesRequest, v1.CreateTracesResponse](
+			httpClient,
+			baseURL+TraceServiceCreateTracesProcedure,
+			connect.WithSchema(traceServiceMethods.ByName("CreateTraces")),
+			connect.WithClientOptions(opts...),
+		),
 		getTrace: connect.NewClient[v1.GetTraceRequest, v1.GetTraceResponse](
 			httpClient,
 			baseURL+TraceServiceGetTraceProcedure,
@@ -101,6 +117,12 @@ func NewTraceServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+TraceServiceWatchTraceProcedure,
 			connect.WithSchema(traceServiceMethods.ByName("WatchTrace")),
+			connect.WithClientOptions(opts...),
+		),
+		watchVerdicts: connect.NewClient[v1.WatchVerdictsRequest, v1.WatchVerdictsResponse](
+			httpClient,
+			baseURL+TraceServiceWatchVerdictsProcedure,
+			connect.WithSchema(traceServiceMethods.ByName("WatchVerdicts")),
 			connect.WithClientOptions(opts...),
 		),
 		cancelTrace: connect.NewClient[v1.CancelTraceRequest, v1.CancelTraceResponse](
@@ -127,9 +149,11 @@ func NewTraceServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 // traceServiceClient implements TraceServiceClient.
 type traceServiceClient struct {
 	createTrace   *connect.Client[v1.CreateTraceRequest, v1.CreateTraceResponse]
+	createTraces  *connect.Client[v1.CreateTracesRequest, v1.CreateTracesResponse]
 	getTrace      *connect.Client[v1.GetTraceRequest, v1.GetTraceResponse]
 	listTraces    *connect.Client[v1.ListTracesRequest, v1.ListTracesResponse]
 	watchTrace    *connect.Client[v1.WatchTraceRequest, v1.WatchTraceResponse]
+	watchVerdicts *connect.Client[v1.WatchVerdictsRequest, v1.WatchVerdictsResponse]
 	cancelTrace   *connect.Client[v1.CancelTraceRequest, v1.CancelTraceResponse]
 	listIncidents *connect.Client[v1.ListIncidentsRequest, v1.ListIncidentsResponse]
 	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
@@ -138,6 +162,11 @@ type traceServiceClient struct {
 // CreateTrace calls hoptrace.v1.TraceService.CreateTrace.
 func (c *traceServiceClient) CreateTrace(ctx context.Context, req *connect.Request[v1.CreateTraceRequest]) (*connect.Response[v1.CreateTraceResponse], error) {
 	return c.createTrace.CallUnary(ctx, req)
+}
+
+// CreateTraces calls hoptrace.v1.TraceService.CreateTraces.
+func (c *traceServiceClient) CreateTraces(ctx context.Context, req *connect.Request[v1.CreateTracesRequest]) (*connect.Response[v1.CreateTracesResponse], error) {
+	return c.createTraces.CallUnary(ctx, req)
 }
 
 // GetTrace calls hoptrace.v1.TraceService.GetTrace.
@@ -153,6 +182,11 @@ func (c *traceServiceClient) ListTraces(ctx context.Context, req *connect.Reques
 // WatchTrace calls hoptrace.v1.TraceService.WatchTrace.
 func (c *traceServiceClient) WatchTrace(ctx context.Context, req *connect.Request[v1.WatchTraceRequest]) (*connect.ServerStreamForClient[v1.WatchTraceResponse], error) {
 	return c.watchTrace.CallServerStream(ctx, req)
+}
+
+// WatchVerdicts calls hoptrace.v1.TraceService.WatchVerdicts.
+func (c *traceServiceClient) WatchVerdicts(ctx context.Context, req *connect.Request[v1.WatchVerdictsRequest]) (*connect.ServerStreamForClient[v1.WatchVerdictsResponse], error) {
+	return c.watchVerdicts.CallServerStream(ctx, req)
 }
 
 // CancelTrace calls hoptrace.v1.TraceService.CancelTrace.
@@ -174,11 +208,15 @@ func (c *traceServiceClient) GetStatus(ctx context.Context, req *connect.Request
 type TraceServiceHandler interface {
 	// CreateTrace returns after the trace is durable.
 	CreateTrace(context.Context, *connect.Request[v1.CreateTraceRequest]) (*connect.Response[v1.CreateTraceResponse], error)
+	// CreateTraces is CreateTrace for up to 256 requests. Each succeeds or fails by itself.
+	CreateTraces(context.Context, *connect.Request[v1.CreateTracesRequest]) (*connect.Response[v1.CreateTracesResponse], error)
 	GetTrace(context.Context, *connect.Request[v1.GetTraceRequest]) (*connect.Response[v1.GetTraceResponse], error)
 	// ListTraces returns the newest traces first.
 	ListTraces(context.Context, *connect.Request[v1.ListTracesRequest]) (*connect.Response[v1.ListTracesResponse], error)
 	// WatchTrace streams provisional progress, and ends with a message whose trace has its verdict.
 	WatchTrace(context.Context, *connect.Request[v1.WatchTraceRequest], *connect.ServerStream[v1.WatchTraceResponse]) error
+	// WatchVerdicts streams every trace that gets its verdict, at least once. Any controller can resume the stream.
+	WatchVerdicts(context.Context, *connect.Request[v1.WatchVerdictsRequest], *connect.ServerStream[v1.WatchVerdictsResponse]) error
 	// CancelTrace asks for the verdict now. It does nothing to a trace that has one.
 	CancelTrace(context.Context, *connect.Request[v1.CancelTraceRequest]) (*connect.Response[v1.CancelTraceResponse], error)
 	// ListIncidents groups recent verdicts by the loss site that they name.
@@ -199,6 +237,12 @@ func NewTraceServiceHandler(svc TraceServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(traceServiceMethods.ByName("CreateTrace")),
 		connect.WithHandlerOptions(opts...),
 	)
+	traceServiceCreateTracesHandler := connect.NewUnaryHandler(
+		TraceServiceCreateTracesProcedure,
+		svc.CreateTraces,
+		connect.WithSchema(traceServiceMethods.ByName("CreateTraces")),
+		connect.WithHandlerOptions(opts...),
+	)
 	traceServiceGetTraceHandler := connect.NewUnaryHandler(
 		TraceServiceGetTraceProcedure,
 		svc.GetTrace,
@@ -215,6 +259,12 @@ func NewTraceServiceHandler(svc TraceServiceHandler, opts ...connect.HandlerOpti
 		TraceServiceWatchTraceProcedure,
 		svc.WatchTrace,
 		connect.WithSchema(traceServiceMethods.ByName("WatchTrace")),
+		connect.WithHandlerOptions(opts...),
+	)
+	traceServiceWatchVerdictsHandler := connect.NewServerStreamHandler(
+		TraceServiceWatchVerdictsProcedure,
+		svc.WatchVerdicts,
+		connect.WithSchema(traceServiceMethods.ByName("WatchVerdicts")),
 		connect.WithHandlerOptions(opts...),
 	)
 	traceServiceCancelTraceHandler := connect.NewUnaryHandler(
@@ -239,12 +289,16 @@ func NewTraceServiceHandler(svc TraceServiceHandler, opts ...connect.HandlerOpti
 		switch r.URL.Path {
 		case TraceServiceCreateTraceProcedure:
 			traceServiceCreateTraceHandler.ServeHTTP(w, r)
+		case TraceServiceCreateTracesProcedure:
+			traceServiceCreateTracesHandler.ServeHTTP(w, r)
 		case TraceServiceGetTraceProcedure:
 			traceServiceGetTraceHandler.ServeHTTP(w, r)
 		case TraceServiceListTracesProcedure:
 			traceServiceListTracesHandler.ServeHTTP(w, r)
 		case TraceServiceWatchTraceProcedure:
 			traceServiceWatchTraceHandler.ServeHTTP(w, r)
+		case TraceServiceWatchVerdictsProcedure:
+			traceServiceWatchVerdictsHandler.ServeHTTP(w, r)
 		case TraceServiceCancelTraceProcedure:
 			traceServiceCancelTraceHandler.ServeHTTP(w, r)
 		case TraceServiceListIncidentsProcedure:
@@ -264,6 +318,10 @@ func (UnimplementedTraceServiceHandler) CreateTrace(context.Context, *connect.Re
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.TraceService.CreateTrace is not implemented"))
 }
 
+func (UnimplementedTraceServiceHandler) CreateTraces(context.Context, *connect.Request[v1.CreateTracesRequest]) (*connect.Response[v1.CreateTracesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.TraceService.CreateTraces is not implemented"))
+}
+
 func (UnimplementedTraceServiceHandler) GetTrace(context.Context, *connect.Request[v1.GetTraceRequest]) (*connect.Response[v1.GetTraceResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.TraceService.GetTrace is not implemented"))
 }
@@ -274,6 +332,10 @@ func (UnimplementedTraceServiceHandler) ListTraces(context.Context, *connect.Req
 
 func (UnimplementedTraceServiceHandler) WatchTrace(context.Context, *connect.Request[v1.WatchTraceRequest], *connect.ServerStream[v1.WatchTraceResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.TraceService.WatchTrace is not implemented"))
+}
+
+func (UnimplementedTraceServiceHandler) WatchVerdicts(context.Context, *connect.Request[v1.WatchVerdictsRequest], *connect.ServerStream[v1.WatchVerdictsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.TraceService.WatchVerdicts is not implemented"))
 }
 
 func (UnimplementedTraceServiceHandler) CancelTrace(context.Context, *connect.Request[v1.CancelTraceRequest]) (*connect.Response[v1.CancelTraceResponse], error) {
