@@ -195,10 +195,13 @@ func (a *Agent) LeaveToTunnel(visit Visit, peer string, link pb.Link, sentMark [
 	if visit.IsCounted() && packet.FragmentOffset == 0 {
 		visit.counts.toTunnel.Add(packet.getSegmentCount())
 	}
-	if !packet.IsCountedAsUnmarked {
+	// A probe that cannot keep its mark is discarded, and only logged as a leave.
+	isWithheldProbe := visit.fields&probeField != 0 && sentMark == nil
+	isCountedAsSent := !packet.IsCountedAsUnmarked && !isWithheldProbe
+	if isCountedAsSent {
 		a.countRequested(tunnelEnd{peer: peer, sent: true}, packet, sentMark != nil || (visit.isCountedAsMarked() && a.isSentCompact(visit, packet)))
 	}
-	if !a.rings.isEmpty() && !packet.IsCountedAsUnmarked {
+	if !a.rings.isEmpty() && isCountedAsSent {
 		a.keepFingerprints(tunnelEnd{peer: peer, sent: true}, packet, (sentMark != nil && isValidMark(sentMark)) || a.isSentCompact(visit, packet))
 	}
 	if visit.IsMarked() {

@@ -51,7 +51,7 @@ func (c *traceCheck) checkAttachment() {
 			for sequence, count := range stored.counts[epochKey{hop.SwitchID, epoch.Epoch.Epoch}] {
 				if count > 1 {
 					repeatedCount++
-				} else if count == 0 && isFindable && !epoch.isGap(sequence) && c.isDeliverable(hop, epoch, sequence, dueTime) {
+				} else if count == 0 && isFindable && !epoch.isGap(sequence) && c.isAttributable(hop, epoch, sequence, stored) && c.isDeliverable(hop, epoch, sequence, dueTime) {
 					missingCount++
 				}
 			}

@@ -403,7 +403,7 @@ func (c *traceCheck) hadIncompleteRecords(hop *hopTruth) bool {
 // lostMarks reports whether a packet of the direction lost its mark, or a fault corrupted marks of the same flow.
 func (c *traceCheck) lostMarks(reply bool) bool {
 	if c.countPackets(reply, func(p *packetTruth) bool {
-		return p.has(func(e *event) bool { return e.MarkMissing || e.Action == ledger.Withheld })
+		return p.has(func(e *event) bool { return e.MarkMissing || e.Action == ledger.Withheld || c.isCompactMarkUnread(e) })
 	}) > 0 {
 		return true
 	}

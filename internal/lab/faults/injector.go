@@ -285,9 +285,6 @@ func (i *Injector) startAgent(settings AgentSettings, datapathUptime time.Durati
 	i.linkMutex.Unlock()
 }
 
-// sendsCompactMarks is off until the collectors claim compact marks.
-const sendsCompactMarks = false
-
 // applyTo returns config with the limits and the capabilities of an agent with s.
 func (s *AgentSettings) applyTo(config agent.Config) agent.Config {
 	config.MaxBufferBytes = cmp.Or(s.MaxBufferBytes, config.MaxBufferBytes)
@@ -297,7 +294,7 @@ func (s *AgentSettings) applyTo(config agent.Config) agent.Config {
 		return config
 	}
 	config.ReportsDeliveriesFirst, config.CountsPrefixes, config.HasFingerprints = true, true, true
-	config.KeepsUnmarkedVisits, config.AcceptsProbeProtocol, config.HasCompactMarks = true, true, sendsCompactMarks && !s.OmitsCompactMarks
+	config.KeepsUnmarkedVisits, config.AcceptsProbeProtocol, config.HasCompactMarks = true, true, !s.OmitsCompactMarks
 	return config
 }
 

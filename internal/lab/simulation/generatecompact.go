@@ -66,7 +66,7 @@ func (g *generator) addTTLReset(f *Flow, trace *Trace) {
 	}
 }
 
-// addFalseMarks gives unmarked packets of a link a TTL in the range of the compact mark. Some may equal a marked packet.
+// addFalseMarks gives unmarked packets of a link a TTL in the range of the compact mark.
 func (g *generator) addFalseMarks(f *Flow, trace *Trace) {
 	senderID := g.drawCompactSenderID(f)
 	if f.Pattern != traffic.Idle {
@@ -74,7 +74,7 @@ func (g *generator) addFalseMarks(f *Flow, trace *Trace) {
 	}
 	g.injectIntoBothDirections(f, senderID, vswitch.Fault{Kind: vswitch.FaultFalseMark, OnLink: true, Probability: choose(g, 1, 0.5, 0.05)})
 	if g.drawChance(0.5) {
-		g.addRetransmissions(f, trace)
+		g.injectIntoFlow(f, senderID, g.drawDrop(choose(g, 1, 0.3, 0.1)))
 	}
 }
 

@@ -24,6 +24,7 @@ func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
 		reachedShare float64
 	}{
 		{Series{}, 2000, 0.88, 0.87}, {Series{FullSize: true}, 100, 0.95, 0}, {Series{AttachmentFaults: true}, 1000, 0.8, 0}, {Series{Situation: anySituation}, 500, 0.75, 0},
+		{Series{CompactLinks: true}, 500, 0.65, 0},
 	} {
 		summary := testCase.series.RunSeeds(t.Context(), 1, testCase.scheduleCount, runtime.GOMAXPROCS(0), func(uint64, *Outcome) {})
 		for _, problem := range summary.ListProblems() {

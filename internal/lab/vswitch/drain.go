@@ -13,11 +13,12 @@ import (
 type drainClass uint64
 
 const (
-	// classAny is a job that is being processed, or that waits in the receive queue with a corrupt mark, or that
-	// has a compact mark.
+	// classAny is a job that is being processed, or that waits in the receive queue with a corrupt mark.
 	classAny drainClass = 0
 	// classNone is a packet that has left.
 	classNone = drainClass(mark.MaxTag) + 1
+	// classCompact is a packet with the compact mark, which may be of any tag.
+	classCompact = classNone + 1
 	// classUnmarked, with a hash of its network and addresses in the other bits, is an unmarked packet. It matters to a
 	// tag that counts its flow.
 	classUnmarked drainClass = 1 << 63
@@ -39,7 +40,7 @@ func (j *job) getDrainClass(next stage) drainClass {
 		}
 		return classAny
 	case next == stageArrive && j.getReceivedMark().isCompact, j.isCompact():
-		return classAny
+		return classCompact
 	case j.isMarked():
 		return drainClass(j.getMark().Tag)
 	}
@@ -70,7 +71,8 @@ func (w *drainWaiter) setCountedFlows(flows []flow.Tuple) {
 func (w *drainWaiter) waitsFor(j *job) bool {
 	class := j.tracking.class
 	isAwaitedUnmarked := class&classUnmarked != 0 && (w.waitsForAllUnmarked || w.waitsForCountedVisits && j.tracking.isCounted)
-	return w.waitsForFingerprint(j) || class == classAny || class == drainClass(w.tag) || isAwaitedUnmarked || slices.ContainsFunc(w.countedFlows[class], func(tuple flow.Tuple) bool {
+	mayHaveTag := class == classAny || class == drainClass(w.tag) || class == classCompact && w.tag != agent.AnyTag
+	return w.waitsForFingerprint(j) || mayHaveTag || isAwaitedUnmarked || slices.ContainsFunc(w.countedFlows[class], func(tuple flow.Tuple) bool {
 		selector := tuple.Selector()
 		return tuple.Network == j.tracking.flow.Network && selector.Matches(&j.tracking.flow)
 	})
@@ -207,6 +209,7 @@ func (t *jobTracker) addWaiter(waiter *drainWaiter) {
 	}
 	if addClass(classAny); waiter.tag != agent.AnyTag {
 		addClass(drainClass(waiter.tag))
+		addClass(classCompact)
 	}
 	classes := maps.Keys(waiter.countedFlows)
 	if waiter.waitsForAllUnmarked || waiter.waitsForCountedVisits || t.awaitingArrivalCount > 0 {

@@ -225,7 +225,10 @@ func (o *offload) leaveToTunnel(visit *offloadedVisit, peer string, link pb.Link
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.countFlowLocked(visit, pb.EventKind_leave, peer, packet)
-	if o.countOnTunnelLocked(peer, true, packet, visit != nil && o.parseVisit(sentMark, packet) != nil); visit == nil {
+	if isWithheldProbe := visit != nil && visit.carried.Probe && sentMark == nil; !isWithheldProbe {
+		o.countOnTunnelLocked(peer, true, packet, visit != nil && o.parseVisit(sentMark, packet) != nil)
+	}
+	if visit == nil {
 		return
 	}
 	copiedMark := slices.Clone(sentMark)

@@ -1,0 +1,63 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
+)
+
+const compactTraceLine = "trace tag=1 submit_time=6s packet_cap=40 marks_per_second=20 window=20s deadline=2m\n"
+
+// formatCompactPath returns a flow through a, b and c, whose stages have linkWords.
+func formatCompactPath(flowWords, linkWords string) string {
+	return fmt.Sprintf("flow %s\n stage switch_ids=a %s\n stage switch_ids=b has_source_nat %[2]s\n stage switch_ids=c\n", flowWords, linkWords) + compactTraceLine
+}
+
+func TestCompactLinksGiveTheVerdictsOfOtherLinks(t *testing.T) {
+	networks := map[string]string{
+		"plain VXLAN": formatCompactPath("packets_per_second=60", "link=vxlan"),
+		"no headroom": formatCompactPath("packets_per_second=60 ipv6", "has_no_headroom"),
+		"offload":     formatCompactPath("pattern=burst burst_size=10 packets_per_second=200", "link=vxlan") + "tracer-fault kind=use_offload id=offload\n",
+	}
+	for name, network := range networks {
+		for fault, expected := range map[string]string{
+			"":                                              "outcome=no_loss",
+			"kind=false_mark switch_id=a on_link":           "outcome=no_loss",
+			"kind=drop switch_id=b probability=0.5":         "outcome=dropped forward_site=b",
+			"kind=drop switch_id=c reason=acl_deny":         "outcome=denied forward_site=c",
+			"kind=drop switch_id=a on_link":                 "outcome=dropped forward_site=a>b",
+			"kind=drop switch_id=b on_link probability=0.3": "outcome=dropped forward_site=b>c",
+			"kind=reset_ttl switch_id=b on_link":            "outcome=inconclusive reason=mark_lost",
+		} {
+			script := network
+			if fault != "" {
+				script += "network-fault id=fault " + fault + "\n"
+			}
+			if failures := runScriptText(t, script+expectationSeparator+"\ntrace-1 "+expected).Failures; len(failures) > 0 {
+				t.Errorf("%s with %q: failures = %v, expected none", name, fault, failures)
+			}
+		}
+	}
+}
+
+// A packet with a false mark may pass for the marked packet that it equals, so the checker's gates do not apply.
+func TestFalseMarksOnEqualPacketsNameNoHealthySite(t *testing.T) {
+	const equalPackets = "network-fault id=false kind=false_mark switch_id=a on_link\nnetwork-fault id=equal kind=retransmit switch_id=a delay=50ms\n"
+	for fault, site := range map[string]string{"switch_id=a on_link": "a>b", "switch_id=b": "b", "switch_id=b on_link": "b>c"} {
+		for seed := 1; seed <= 10; seed++ {
+			script, err := ReadScript(strings.NewReader(fmt.Sprintf("settings seed=%d arm_ahead\n", seed) + formatCompactPath("packets_per_second=30", "link=vxlan") +
+				equalPackets + "network-fault id=loss kind=drop probability=0.2 " + fault + "\n"))
+			testrequire.NoError(t, err)
+			outcome := script.Run()
+			words := strings.Fields(outcome.DescribeVerdicts()[0])
+			if slices.ContainsFunc(words, func(word string) bool {
+				return word == "outcome=no_loss" || (strings.HasPrefix(word, "forward_site=") && word != "forward_site="+site)
+			}) {
+				t.Errorf("seed %d with a loss at %s: verdict = %v, expected that site or none, and no no_loss", seed, site, words)
+			}
+		}
+	}
+}
