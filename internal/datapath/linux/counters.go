@@ -10,6 +10,9 @@ import (
 	"github.com/curiocloud/hoptrace/mark"
 )
 
+// compactCounterLifetime is how long a flow counter is kept after its last use for compact marks, whose traces are unknown.
+const compactCounterLifetime = 2 * mark.CompactKeyLifetime
+
 // counterTable knows the kernel's flow counters that records have used, so that the others can be deleted.
 type counterTable struct {
 	mutex sync.Mutex // Guards entries, which is indexed by counter ID, their content, and links.
@@ -23,6 +26,8 @@ type counterEntry struct {
 	point hooks.Point
 	// users has a visit of each trace that has a value of the counter.
 	users map[mark.Tag]agent.Visit
+	// compactUseTime is 0 unless a visit with a compact mark has a value of it. It is then the time of the last such value or reading.
+	compactUseTime time.Duration
 	// dueCount is the highest count for which a drain has stopped waiting.
 	dueCount uint64
 	// lowerIndexes is set for the counter of a stacked port's leaving packets, which records have used since startTime.
@@ -33,7 +38,7 @@ type counterEntry struct {
 // awaitedCounts has the count that each counter of leaving packets must reach for a drain, by counter ID.
 type awaitedCounts map[uint64]uint64
 
-// keepCounter keeps the flow counter of event until the epoch of logged ends. lowerIndexes is that of its port.
+// keepCounter keeps the flow counter of event until the epoch of logged ends, or for compactCounterLifetime. lowerIndexes is that of its port.
 func (t *counterTable) keepCounter(event *hooks.Event, logged agent.Visit, lowerIndexes []uint32) {
 	if event.CounterID == 0 || !logged.IsLogged() {
 		return
@@ -46,7 +51,11 @@ func (t *counterTable) keepCounter(event *hooks.Event, logged agent.Visit, lower
 			t.entries[event.CounterID].lowerIndexes = lowerIndexes
 		}
 	}
-	t.entries[event.CounterID].users[logged.Mark().Tag] = logged
+	if entry := t.entries[event.CounterID]; logged.IsCompact() {
+		entry.compactUseTime = time.Duration(event.Time)
+	} else {
+		entry.users[logged.Mark().Tag] = logged
+	}
 }
 
 // hasReached reports whether the counter has sent dueCount packets, or all that its qdisc has not dropped.
@@ -62,6 +71,9 @@ func (d *datapath) ReadFlowCounter(id uint64) (count uint64, found bool) {
 	if entry == nil {
 		return 0, false
 	}
+	if entry.compactUseTime != 0 {
+		entry.compactUseTime = d.clock.Now()
+	}
 	reading, found := d.hooks.ReadFlowCounter(&entry.point, id)
 	if len(entry.lowerIndexes) > 0 {
 		return reading.DueCount, found && d.hasSentAllLocked(entry, id, d.clock.Now())
@@ -76,16 +88,29 @@ func (d *datapath) listAwaitedCounts(tags map[mark.Tag]bool) map[mark.Tag]awaite
 	defer d.counters.mutex.Unlock()
 	listed := map[mark.Tag]awaitedCounts{}
 	for id, entry := range d.counters.entries {
-		for tag := range entry.users {
-			if entry.point.IsLeaving == 0 || len(entry.lowerIndexes) > 0 || !tags[tag] {
+		if entry.point.IsLeaving == 0 || len(entry.lowerIndexes) > 0 {
+			continue
+		}
+		userTags := maps.Keys(entry.users)
+		if entry.compactUseTime != 0 {
+			userTags = maps.Keys(tags)
+		}
+		var reading *hooks.FlowReading
+		for tag := range userTags {
+			if !tags[tag] || tag == agent.AnyTag {
 				continue
 			}
-			if reading, _ := d.hooks.ReadFlowCounter(&entry.point, id); reading.Count < reading.DueCount && hasReached(reading, entry.dueCount) {
-				if listed[tag] == nil {
-					listed[tag] = awaitedCounts{}
-				}
-				listed[tag][id] = reading.DueCount
+			if reading == nil {
+				read, _ := d.hooks.ReadFlowCounter(&entry.point, id)
+				reading = &read
 			}
+			if reading.Count >= reading.DueCount || !hasReached(*reading, entry.dueCount) {
+				break
+			}
+			if listed[tag] == nil {
+				listed[tag] = awaitedCounts{}
+			}
+			listed[tag][id] = reading.DueCount
 		}
 	}
 	return listed
@@ -119,7 +144,8 @@ func (d *datapath) deleteUnusedCounters() error {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		if entry := t.entries[id]; entry != nil {
-			if maps.DeleteFunc(entry.users, func(_ mark.Tag, user agent.Visit) bool { return user.Epoch() == 0 }); len(entry.users) > 0 {
+			maps.DeleteFunc(entry.users, func(_ mark.Tag, user agent.Visit) bool { return user.Epoch() == 0 })
+			if len(entry.users) > 0 || (entry.compactUseTime != 0 && d.clock.Now() < entry.compactUseTime+compactCounterLifetime) {
 				return false
 			}
 			delete(t.entries, id)

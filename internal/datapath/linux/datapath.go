@@ -60,10 +60,12 @@ type datapath struct {
 	drainMutex sync.Mutex // Guards drains.
 	drains     []drainRequest
 
-	visitMutex sync.Mutex // Guards visits, their content, heldSends and forwarding. It is held during calls of the agent's hooks.
+	visitMutex sync.Mutex // Guards visits, their content, and the fields below. It is held during calls of the agent's hooks.
 	visits     map[[mark.Size]byte]*visit
 	heldSends  map[mark.Tag][]heldSend
 	forwarding forwardingDatabase
+	// completeTime is a time up to which all events have been handled.
+	completeTime time.Duration
 
 	// Only runRefreshes uses these.
 	topology                    topology
@@ -71,6 +73,7 @@ type datapath struct {
 	multipathPeerCount          int
 	receiveDropCount            uint64
 	refreshWarning, markWarning warning
+	splitter                    splitter
 	// needsReconfiguration is set until Open vSwitch has been asked to apply a rate limit that the agent had blocked.
 	needsReconfiguration bool
 
@@ -82,6 +85,8 @@ type datapath struct {
 	// Only runRounds uses these. lostEventTime is the end of the last gap for lost events.
 	lostEventCount uint64
 	lostEventTime  time.Duration
+	// unfollowedCompactCount is the number of compact marks without an event for which a gap has been declared.
+	unfollowedCompactCount uint64
 }
 
 // run serves collectors until ctx ends or the host is unsupported. The programs end with it, and forwarding goes on.
@@ -129,12 +134,14 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 	}
 	d.checkMarkReaders(ctx)
 	defer d.detachInterfaces()
+	defer d.removeSplitter()
 	if err := d.applyTopology(); errors.Is(err, ovn.ErrUnsupportedHost) || len(d.view.Load().underlays) == 0 {
 		return err
 	}
 	d.registerMetrics(process.Registry)
 	agentConfig := agent.Config{
-		Datapath: d, Offload: d, DefersHooks: true, CountsPrefixes: true, AcceptsProbeProtocol: true, HasFingerprints: true, FingerprintRings: d, Clock: d.clock, DatapathUptime: d.clock.Now(),
+		Datapath: d, Offload: d, DefersHooks: true, CountsPrefixes: true, AcceptsProbeProtocol: true, HasFingerprints: true, FingerprintRings: d,
+		HasCompactMarks: true, Clock: d.clock, DatapathUptime: d.clock.Now(),
 	}
 	return process.Serve(ctx, agentConfig, func(ctx context.Context, tracer *agent.Agent) error {
 		d.tracer = tracer
@@ -166,6 +173,7 @@ func (d *datapath) runDatapath(ctx context.Context, listenPort uint16) error {
 	group.Go(func() error { return d.runConnectionChecks(ctx, listenPort) })
 	group.Go(func() error { return d.runPortNameChecks(ctx) })
 	group.Go(func() error { return d.paths.Run(ctx) })
+	group.Go(func() error { return d.runKeyExpiry(ctx) })
 	err := group.Wait()
 	if d.hooks.WaitForPrograms() == nil && d.events.Flush(eventContext) == nil {
 		d.tracer.EndOffers()
@@ -199,6 +207,8 @@ func (d *datapath) registerMetrics(registry *prometheus.Registry) {
 	addGauge("tracepoints_attached", "1 while the programs of the tracepoints run.", func() int { return map[bool]int{true: 1}[d.isObserving()] })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: agentprocess.MetricPrefix + "lost_events_total", Help: "Events that found the kernel's buffer full."},
 		func() float64 { return float64(d.hooks.CountLostEvents()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: agentprocess.MetricPrefix + "unfollowed_compact_marks_total", Help: "Compact marks whose arrival is a gap."},
+		func() float64 { return float64(d.hooks.CountUnfollowedCompactMarks()) })
 	d.unprovenCount = factory.NewCounter(prometheus.CounterOpts{
 		Name: agentprocess.MetricPrefix + "unproven_packets_total", Help: "Marked packets whose fate the kernel did not show.",
 	})

@@ -14,9 +14,9 @@ import (
 
 // isEncapsulated reports whether event, a drop with another IP header than the marked packet's, can be that of its tunnel
 // packet. An ICMP error or a TCP reset in reply to the packet may have its slot too.
-func isEncapsulated(event *hooks.Event) bool {
+func (d *datapath) isEncapsulated(event *hooks.Event) bool {
 	if event.Protocol == flow.UDP {
-		return event.FragmentOffset != 0 || event.DestinationPort == hooks.GenevePort || event.DestinationPort == hooks.VXLANPort
+		return event.FragmentOffset != 0 || d.hooks.IsTunnelPort(event.DestinationPort)
 	}
 	return event.Protocol != flow.TCP && event.Protocol != flow.ICMP && event.Protocol != flow.ICMPv6
 }
@@ -45,7 +45,7 @@ func (d *datapath) addDrop(v *visit, event *hooks.Event, packet *agent.Packet) {
 		return
 	}
 	name := d.hooks.GetReasonName(event.Reason)
-	if d.isDiscardedCopy(v, event, name) || (event.HasOtherHeader != 0 && !isEncapsulated(event)) {
+	if d.isDiscardedCopy(v, event, name) || (event.HasOtherHeader != 0 && !d.isEncapsulated(event)) {
 		return
 	}
 	// Below a stacked port, a filter follows the port's qdisc.

@@ -110,7 +110,16 @@ func (f *fixture) runTC(command string) error {
 // SetPaused holds packets in a shaper that sends one in two minutes. After a change, only another packet wakes it.
 func (f *fixture) SetPaused(isPaused bool) error {
 	if isPaused {
-		return f.runTC("qdisc add dev eth0 root tbf rate 8bit burst 150 limit 1000000")
+		// This datagram spends the shaper's initial burst.
+		return errors.Join(f.runTC("qdisc add dev eth0 root tbf rate 8bit burst 150 limit 1000000"), f.host.Do(func() error {
+			const discardPort, payloadSize = 9, 100
+			socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(switchtest.NextAddress, discardPort)))
+			if err != nil {
+				return err
+			}
+			_, err = socket.Write(make([]byte, payloadSize))
+			return errors.Join(err, socket.Close())
+		}))
 	}
 	err := f.runTC("qdisc change dev eth0 root tbf rate 10gbit burst 1000000 limit 1000000")
 	_, pingError := f.host.Run(nil, "ping", "-c", "1", switchtest.NextAddress.String())
@@ -140,7 +149,10 @@ func TestLinuxConforms(t *testing.T) {
 	for _, armAhead := range []string{"--arm-ahead=true", "--arm-ahead=false"} {
 		t.Run(armAhead, func(t *testing.T) {
 			t.Parallel()
-			conformance.Run(t, conformance.Features{Marking: true, AgentPause: true, FlowCounters: true, Translation: true, Fragments: true, LossyLogs: true, TunnelHeaders: true, Fingerprints: true}, func(t *testing.T) conformance.Switch { return startFixture(t, armAhead) })
+			features := conformance.Features{
+				Marking: true, AgentPause: true, FlowCounters: true, Translation: true, Fragments: true, LossyLogs: true, TunnelHeaders: true, Fingerprints: true, CompactMarks: true,
+			}
+			conformance.Run(t, features, func(t *testing.T) conformance.Switch { return startFixture(t, armAhead) })
 		})
 	}
 }

@@ -78,7 +78,7 @@ func expectMarkOnlyWithRoom(t *testing.T, f *fixture, flags ...string) {
 	packetID := mark.PacketID(0)
 	forward := func(size int) conformance.Output {
 		packetID++
-		frame := buildFrame(packet.Template{Flow: conformance.ToTunnel.GetFlow(), Size: size, DontFragment: true})
+		frame := buildFrame(packet.Template{Flow: conformance.ToTunnel.GetFlow(), Size: size, DontFragment: true, Sequence: uint64(packetID)})
 		f.offerMark(t, uint64(packetID)+1)
 		requireSuccess(t, f.SendFromPort(frame))
 		return f.receiveOutput(t)
@@ -187,7 +187,7 @@ func startWithLargeFlow(t *testing.T) (f *fixture, tag uint64) {
 	waitUntil(t, "the largest packet leaves with a mark", func() bool {
 		tag++
 		f.offerMark(t, tag)
-		requireSuccess(t, f.SendFromPort(buildFrame(packet.Template{Flow: conformance.ToTunnel.GetFlow(), Size: largestSize, DontFragment: true})))
+		requireSuccess(t, f.SendFromPort(buildFrame(packet.Template{Flow: conformance.ToTunnel.GetFlow(), Size: largestSize, DontFragment: true, Sequence: tag})))
 		return f.receiveOutput(t).Mark != nil
 	})
 	return f, tag + 1

@@ -26,9 +26,11 @@ type heldSend struct {
 	sentMark    [mark.Size]byte
 	// copiedVisit is set for one of several copies. Its record must not be taken for the only one, so it follows the drops.
 	copiedVisit *visit
+	// vxlanVisit is set for a send by VXLAN, whose driver copies a frame to all its peers if it knows none for the destination.
+	vxlanVisit *visit
 }
 
-// confirmSend also gives a send to a port the port's present name.
+// confirmSend also gives a send to a port the port's present name, and one by VXLAN its IsFlooded.
 func (d *datapath) confirmSend(send *heldSend) pathmtu.SendState {
 	switch {
 	case send.portIndex != 0:
@@ -40,6 +42,10 @@ func (d *datapath) confirmSend(send *heldSend) pathmtu.SendState {
 		return pathmtu.SendPending
 	case send.copiedVisit != nil && !send.copiedVisit.areCopiesRecorded:
 		return pathmtu.SendUncertain
+	case send.vxlanVisit != nil && send.packet.Time >= d.completeTime:
+		return pathmtu.SendPending
+	case send.vxlanVisit != nil:
+		send.packet.IsFlooded = send.packet.IsFlooded || len(send.vxlanVisit.queuedPeers) > 1
 	case send.link == pb.Link_geneve && send.sentMark != [mark.Size]byte{}:
 		return d.paths.ConfirmSend(send.peerAddress, send.packet.Size, send.packet.Time)
 	}
@@ -57,8 +63,10 @@ func (d *datapath) addSend(v *visit, event *hooks.Event, packet *agent.Packet, p
 		if v.noteOVNCopy(d.view.Load(), event); v.hasOVNCopies {
 			send.copiedVisit = v
 		}
+	} else if link == pb.Link_vxlan {
+		send.vxlanVisit = v
 	}
-	followsHeldSend := len(d.heldSends[v.tag]) > 0 && (link == pb.Link_geneve || d.config.usesOVN)
+	followsHeldSend := len(d.heldSends[v.tag]) > 0 && (event.Link != 0 || d.config.usesOVN)
 	if v.logged.IsLogged() && (followsHeldSend || d.confirmSend(&send) != pathmtu.SendConfirmed) {
 		d.heldSends[v.tag] = append(d.heldSends[v.tag], send)
 	} else {
@@ -67,9 +75,12 @@ func (d *datapath) addSend(v *visit, event *hooks.Event, packet *agent.Packet, p
 }
 
 func (d *datapath) recordSend(send *heldSend) {
-	if send.portIndex != 0 {
+	switch {
+	case send.portIndex != 0:
 		d.tracer.LeaveToPort(send.logged, send.peer, send.link, &send.packet)
-	} else {
+	case send.packet.HasCompactMark:
+		d.tracer.LeaveToTunnel(send.logged, send.peer, send.link, nil, &send.packet)
+	default:
 		d.tracer.LeaveToTunnel(send.logged, send.peer, send.link, send.sentMark[:], &send.packet)
 	}
 }

@@ -46,12 +46,10 @@ func (c *config) assignRoles(links []netlink.Link, described topology, layout li
 			roles[link] = hooks.StackedPort
 		case isPort:
 			roles[link] = hooks.Port
-		case isGeneve && geneve.Dport != hooks.GenevePort:
-			return nil, refuseHost("the Geneve interface %s uses UDP port %d, expected %d", name, geneve.Dport, hooks.GenevePort)
-		case isGeneve && !geneve.FlowBased:
-			return nil, refuseHost("the Geneve interface %s is not in external mode, so it cannot send options", name)
-		case isGeneve || slices.Contains(c.tunnelInterfaces, name):
+		case isGeneve && geneve.FlowBased || slices.Contains(c.tunnelInterfaces, name):
 			roles[link] = hooks.Tunnel
+		case isOverlayTunnel(link, links, described):
+			roles[link] = hooks.PlainTunnel
 		}
 		if attributes := link.Attrs(); roles[link] != 0 && attributes.MasterIndex == 0 && attributes.Promisc > 0 && hasLink(links, userSpaceDatapathName) {
 			return nil, refuseHost("%s is a port of a user-space datapath of Open vSwitch, whose packets bypass the kernel's hooks", name)

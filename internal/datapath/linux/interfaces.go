@@ -153,6 +153,11 @@ func (d *datapath) applyTopology() error {
 	if err != nil {
 		return err
 	}
+	tunnelPorts, err := listTunnelPorts(roles)
+	if err != nil {
+		return err
+	}
+	d.hooks.SetPeerSwitches(d.topology.peers)
 	view := &hostView{peers: d.topology.peers, peerAddresses: map[string][]netip.Addr{}, interfaces: map[uint32]*hookedInterface{}, portIndexes: map[string]uint32{}}
 	view.linkLayout = layout
 	if view.localAddresses, err = listLocalAddresses(); err != nil {
@@ -186,6 +191,8 @@ func (d *datapath) applyTopology() error {
 	err = errors.Join(err, d.hooks.SetLowerInterfaces(slices.Concat(slices.Collect(maps.Values(layout.lowerIndexes))...)))
 	err = errors.Join(err, d.refreshStackedLinks(view), d.attachInterfaces(view, expected))
 	d.view.Store(view)
+	d.hooks.SetTunnelPorts(tunnelPorts)
+	d.refreshSplitter(roles)
 	for _, port := range removedPorts {
 		d.tracer.RemovePort(port)
 	}

@@ -51,7 +51,7 @@ func listBridges(links []netlink.Link, described topology, tunnelInterfaces []st
 		attributes := link.Attrs()
 		if bridge := byIndex[attributes.MasterIndex]; bridge != nil {
 			byMember[uint32(attributes.Index)] = bridge
-			bridge.hasTunnel = bridge.hasTunnel || link.Type() == "geneve" || slices.Contains(tunnelInterfaces, attributes.Name)
+			bridge.hasTunnel = bridge.hasTunnel || isOverlayTunnel(link, links, described) || slices.Contains(tunnelInterfaces, attributes.Name)
 			if _, isPort := described.ports[attributes.Name]; isPort && attributes.Flags&net.FlagRunning == 0 {
 				bridge.downIndexes = append(bridge.downIndexes, uint32(attributes.Index))
 			}
@@ -65,6 +65,17 @@ var greTypes = []string{"gretap", "ip6gretap", "erspan", "ip6erspan"}
 // isTunnel reports whether the driver of link encapsulates a frame, and passes it to another interface of the host.
 func isTunnel(link netlink.Link) bool {
 	return link.Attrs().NetNsID < 0 && (link.Type() == "geneve" || link.Type() == "vxlan" || slices.Contains(greTypes, link.Type()))
+}
+
+// isOverlayTunnel reports whether link is a Geneve interface, or a VXLAN interface that is no port and carries none.
+func isOverlayTunnel(link netlink.Link, links []netlink.Link, described topology) bool {
+	if !isTunnel(link) || link.Type() != "vxlan" {
+		return link.Type() == "geneve"
+	}
+	return !slices.ContainsFunc(links, func(other netlink.Link) bool {
+		_, isPort := described.ports[other.Attrs().Name]
+		return isPort && other.Type() != "openvswitch" && slices.Contains(listLowestLinks(other, links), link)
+	})
 }
 
 // listLowestLinks is agentprocess.ListLowerLinks, or link itself if that is not stacked.
@@ -120,7 +131,7 @@ func describeLinks(links []netlink.Link, described topology, tunnelInterfaces []
 			layout.addPort(link, links, described)
 			continue
 		}
-		isNextHop := link.Type() == "bridge" || link.Type() == "geneve" || slices.Contains(tunnelInterfaces, attributes.Name)
+		isNextHop := link.Type() == "bridge" || isOverlayTunnel(link, links, described) || slices.Contains(tunnelInterfaces, attributes.Name)
 		if isNextHop && len(attributes.HardwareAddr) == len(hardwareAddress{}) {
 			layout.ownAddresses[hardwareAddress(attributes.HardwareAddr)] = true
 		}
@@ -134,7 +145,7 @@ func describeLinks(links []netlink.Link, described topology, tunnelInterfaces []
 	return layout
 }
 
-// listLinks returns the interfaces. The kernel interrupts a listing during which one is added or removed, so that is repeated.
+// listLinks returns the interfaces, except those of the splitter. The kernel interrupts a listing during which one is added or removed, so that is repeated.
 func listLinks() (links []netlink.Link, err error) {
 	const maxAttemptCount = 20
 	for range maxAttemptCount {
@@ -145,5 +156,5 @@ func listLinks() (links []netlink.Link, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("list the interfaces: %w", err)
 	}
-	return links, nil
+	return slices.DeleteFunc(links, isSplitterLink), nil
 }

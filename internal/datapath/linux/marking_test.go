@@ -23,9 +23,13 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-func startTracedPair(t *testing.T) (hosts [2]*pairedHost, collectors [2]*collector) {
+// startTracedPair gives the underlay of the first host the qdisc with qdiscArguments, if there are any.
+func startTracedPair(t *testing.T, qdiscArguments ...string) (hosts [2]*pairedHost, collectors [2]*collector) {
 	t.Parallel()
-	hosts = startPair(t)
+	if hosts = startPair(t); len(qdiscArguments) > 0 {
+		_, err := hosts[0].Run(nil, append([]string{"tc", "qdisc", "add", "dev", "eth0", "root"}, qdiscArguments...)...)
+		requireSuccess(t, err)
+	}
 	for _, h := range hosts {
 		h.startAgent(t)
 	}
@@ -45,7 +49,8 @@ func readSettledConnection(t *testing.T, connection net.Conn) (info *unix.TCPInf
 
 func TestBulkTCPIsCountedInSegmentsAndNoIDIsShared(t *testing.T) {
 	const markCount = 40
-	hosts, collectors := startTracedPair(t)
+	// Before this queue no buffer is split.
+	hosts, collectors := startTracedPair(t, "pfifo", "limit", "999")
 	client, server, tuple := connectGuests(t, hosts, flow.TCP)
 	go func() { _, _ = io.Copy(io.Discard, server) }()
 	send := func(size int) *unix.TCPInfo {

@@ -85,6 +85,10 @@ func (d *datapath) runRound(ctx, eventContext context.Context, previousTime, sta
 		d.lostEventCount, d.lostEventTime = lostEventCount, d.clock.Now()
 		d.tracer.DeclareLostRecords(agent.AnyTag, min(previousTime, d.findEarliestArrival()), d.lostEventTime)
 	}
+	if count := d.hooks.CountUnfollowedCompactMarks(); count != d.unfollowedCompactCount {
+		d.unfollowedCompactCount = count
+		d.tracer.DeclareLostRecords(agent.AnyTag, previousTime, d.clock.Now())
+	}
 	unsent, earliestArrivals := d.takeSettledVisits(startTime)
 	d.recordDrops(ctx, d.takeExplainedVisits(unsent, earliestArrivals))
 	return d.finishDrains(startTime, earliestArrivals) || len(earliestArrivals) > 0, nil
@@ -105,6 +109,7 @@ func (d *datapath) findEarliestArrival() time.Duration {
 func (d *datapath) takeSettledVisits(completeTime time.Duration) (unsent []*visit, earliestArrivals map[mark.Tag]time.Duration) {
 	d.visitMutex.Lock()
 	defer d.visitMutex.Unlock()
+	d.completeTime = completeTime
 	earliestArrivals = d.releaseSends()
 	for key, v := range d.visits {
 		switch tag := v.tag; {
@@ -123,6 +128,7 @@ func (d *datapath) takeSettledVisits(completeTime time.Duration) (unsent []*visi
 }
 
 // finishDrains finishes each drain from before completeTime that no remaining visit or queued packet of its trace precedes.
+// A visit with compactTag may be of any trace.
 func (d *datapath) finishDrains(completeTime time.Duration, earliestArrivals map[mark.Tag]time.Duration) (hasUnfinished bool) {
 	d.drainMutex.Lock()
 	drains := d.drains
@@ -140,8 +146,11 @@ func (d *datapath) finishDrains(completeTime time.Duration, earliestArrivals map
 		if !drain.isStarted && drain.requestTime < completeTime {
 			drain.isStarted, drain.awaited = true, awaited[drain.tag]
 		}
-		earliest, hasVisit := earliestArrivals[drain.tag]
-		if drain.isStarted && (!hasVisit || earliest > drain.requestTime) && d.settleCounts(drain.awaited, completeTime-drain.requestTime > countTimeout) {
+		hasEarlierVisit := drain.tag != agent.AnyTag && slices.ContainsFunc([]mark.Tag{drain.tag, compactTag}, func(tag mark.Tag) bool {
+			earliest, hasVisit := earliestArrivals[tag]
+			return hasVisit && earliest <= drain.requestTime
+		})
+		if drain.isStarted && !hasEarlierVisit && d.settleCounts(drain.awaited, completeTime-drain.requestTime > countTimeout) {
 			drain.done()
 		} else {
 			unfinished = append(unfinished, drain)

@@ -13,6 +13,9 @@ import (
 
 const maxVisitCount = 1 << 17
 
+// compactTag is the tag of a visit whose packet arrived with a compact mark. A gap with it concerns all traces.
+const compactTag = agent.AnyTag
+
 // visit is a marked packet in the switch, with its copies and fragments. Arrivals and sends are recorded at once.
 type visit struct {
 	tag    mark.Tag
@@ -46,6 +49,8 @@ type visit struct {
 	isRecorded, areCopiesRecorded bool
 	// queuedIndexes has the interfaces that have got a copy.
 	queuedIndexes []uint32
+	// queuedPeers has the tunnel addresses that have got one.
+	queuedPeers []hooks.Address
 	// isFlooded is set if the switch has no port for its unicast destination, and downIndexes has the ports that got no copy
 	// because they were down.
 	isFlooded   bool
@@ -100,11 +105,11 @@ func isFragment(packet *agent.Packet) bool {
 // describePoint returns the packet of event, and the peer or port at which it is.
 func (v *hostView) describePoint(event *hooks.Event) (packet agent.Packet, peer string, link pb.Link, found bool) {
 	packet = agent.Packet{
-		Flow: event.Get(event.Network), Size: event.Size, TCPFlags: event.TCPFlags, FragmentOffset: event.FragmentOffset,
+		Flow: event.Get(event.Network), HasCompactMark: event.HasCompactMark != 0, FragmentOffset: event.FragmentOffset,
 		FragmentLength: event.FragmentLength, Time: time.Duration(event.Time), FlowCounter: agent.FlowCounter{ID: event.CounterID, Count: event.Count},
 		EchoIdentifier: event.EchoIdentifier, Fingerprint: event.Fingerprint,
 	}
-	if event.Link != 0 {
+	if packet.Size, packet.TCPFlags = event.DescribeMarkedSegment(); event.Link != 0 {
 		// The kernel counts each address of a peer by itself.
 		if peer = v.peers.GetSwitchID(event.Peer.Get()); len(v.peerAddresses[peer]) > 1 {
 			packet.FlowCounter = agent.FlowCounter{}
@@ -133,8 +138,11 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 	}
 	view := d.view.Load()
 	packet, peer, link, isKnown := view.describePoint(event)
-	carried, err := mark.Parse(event.Mark[:])
-	if err != nil || carried.Tag == agent.AnyTag {
+	encodedMark := event.Mark[:]
+	carried, err := mark.Parse(encodedMark)
+	if event.IsCompactVisit() {
+		encodedMark, carried = nil, mark.Mark{Tag: compactTag}
+	} else if err != nil || carried.Tag == agent.AnyTag {
 		if event.Link != 0 && (event.Kind == hooks.Arrived || event.Kind == hooks.Unfollowed) {
 			d.tracer.ArriveFromTunnel(peer, link, event.Mark[:], &packet)
 		}
@@ -157,7 +165,7 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, isForeign: true})
 	case event.Kind == hooks.Arrived:
 		packet.IsAddressed = d.isAddressed(view, event)
-		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, logged: d.tracer.ArriveFromTunnel(peer, link, event.Mark[:], &packet)})
+		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, logged: d.tracer.ArriveFromTunnel(peer, link, encodedMark, &packet)})
 	case event.Kind == hooks.Decapsulated || isForeign:
 		d.tracer.DeclareLostRecords(carried.Tag, packet.Time, packet.Time)
 		return
@@ -178,6 +186,9 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 	case event.Kind == hooks.Queued:
 		if !slices.Contains(v.queuedIndexes, event.InterfaceIndex) {
 			v.queuedIndexes = append(v.queuedIndexes, event.InterfaceIndex)
+		}
+		if event.Link != 0 && !slices.Contains(v.queuedPeers, event.Peer) {
+			v.queuedPeers = append(v.queuedPeers, event.Peer)
 		}
 		if v.queuedCount++; len(view.lowerIndexes[event.InterfaceIndex]) > 0 {
 			v.stackedCopies = append(v.stackedCopies, *event)

@@ -39,25 +39,23 @@ func (a assembler) findFlowCounter(event bpf.Memory, missing bpf.Label) bpf.Memo
 	return bpf.Lookup[flowCounter](a.Builder, a.tables.flowCounters, event.Field("Point"), missing)
 }
 
-// addToCounter adds the packet to counter, and copies the result to event.
-func (a assembler) addToCounter(counter, event bpf.Memory) {
-	a.Set(event.Field("Count"), a.FetchAndAdd(counter.Field("Count"), event.Field("SegmentCount")).Add(event.Field("SegmentCount")))
+// addToCounter adds the packet to the field of counter with name, and copies the result to event. That of a TCP buffer ends
+// at its marked segment.
+func (a assembler) addToCounter(counter bpf.Memory, name string, event bpf.Memory) {
+	segmentCount := event.Field("SegmentCount")
+	a.Set(event.Field("Count"), a.FetchAndAdd(counter.Field(name), segmentCount).Add(segmentCount).Subtract(event.Field("LaterSegmentCount")))
 	a.Set(event.Field("CounterID"), counter.Field("ID"))
 }
 
 // countFlow adds the packet to its flow counter, if there is one.
 func (a assembler) countFlow(event bpf.Memory) {
-	a.Block(func(end bpf.Label) { a.addToCounter(a.findFlowCounter(event, end), event) })
+	a.Block(func(end bpf.Label) { a.addToCounter(a.findFlowCounter(event, end), "Count", event) })
 }
 
 // countQueued notes that the packet enters the qdisc, and sets the CounterID and the Count of event to what its flow
 // counter must reach when it is sent.
 func (a assembler) countQueued(event bpf.Memory) {
-	a.Block(func(end bpf.Label) {
-		counter := a.findFlowCounter(event, end)
-		a.Set(event.Field("Count"), a.FetchAndAdd(counter.Field("QueuedCount"), event.Field("SegmentCount")).Add(event.Field("SegmentCount")))
-		a.Set(event.Field("CounterID"), counter.Field("ID"))
-	})
+	a.Block(func(end bpf.Label) { a.addToCounter(a.findFlowCounter(event, end), "QueuedCount", event) })
 }
 
 // countQueueDrop notes that the qdisc or the driver has dropped a packet that countQueued counted.
@@ -72,7 +70,7 @@ func (a assembler) countQueueDrop(event bpf.Memory) {
 func (a assembler) countMarkedSend(event bpf.Memory) {
 	a.Block(func(end bpf.Label) {
 		counter := a.findFlowCounter(event, end)
-		a.addToCounter(counter, event)
+		a.addToCounter(counter, "Count", event)
 		a.Block(func(unchecked bpf.Label) {
 			found := a.findSlot(event, event.Field("SocketMark").Value, unchecked)
 			a.JumpIf(unchecked, found.Field("CounterID").DiffersFrom(counter.Field("ID")))

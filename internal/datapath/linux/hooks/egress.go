@@ -106,8 +106,9 @@ func (a assembler) buildEgress(isUnderlay bool) {
 			}
 		})
 		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
+		var headerOffset, optionOffset bpf.Memory
 		if isUnderlay {
-			headerOffset, optionOffset := p.parseTunnel(event, "Destination")
+			headerOffset, optionOffset = p.parseTunnel(a.getGlobals(), event, "Destination")
 			a.If(a.isFollowed(socketMark), func() { a.restoreCriticalBit(p, headerOffset, optionOffset) })
 		} else {
 			a.Set(event.Field("PortIndex"), interfaceIndex)
@@ -119,9 +120,13 @@ func (a assembler) buildEgress(isUnderlay bool) {
 		}
 		a.Block(func(unmarked bpf.Label) {
 			found := a.findOwnSlot(event, socketMark, unmarked)
-			if a.retainSlot(found); !isUnderlay {
+			a.hideFromVerifier(event)
+			if a.setTime(event); isUnderlay {
+				a.If(optionOffset.Is(0), func() { a.sendCompactMark(p, event, found) })
+			} else {
 				a.addRequest(event)
 			}
+			a.retainSlot(found)
 			a.startFlowCounter(event)
 			a.countQueued(event)
 			a.If(event.Field("CounterID").IsNot(0), func() {
@@ -129,10 +134,13 @@ func (a assembler) buildEgress(isUnderlay bool) {
 				a.Set(found.Field("QueuedCount"), event.Field("Count"))
 			})
 			a.Set(event.Field("InterfaceIndex"), interfaceIndex)
-			a.setTime(event)
 			a.reportEvent(event, Queued)
 			a.Jump(done)
 		})
+		if isUnderlay {
+			// A drop shows only the outer header, so that of another segment of the buffer would be taken for the marked one's.
+			a.If(a.isFollowed(socketMark), a.clearSocketMark)
+		}
 		a.countQueued(event)
 	})
 	a.Return(bpf.Continue)

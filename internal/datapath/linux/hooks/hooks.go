@@ -3,16 +3,17 @@
 // A marked packet passes these programs, and carries the index of its slot in skb->mark between them:
 //
 //	port ingress       takes an offered mark      Marked
-//	underlay ingress   reads the Geneve option    Arrived
-//	tunnel ingress     finds a mark without a slot  Decapsulated
+//	underlay ingress   reads the option or TTL    Arrived
+//	tunnel ingress     restores the slot, or finds a mark without one  Decapsulated
 //	(the datapath, which is not changed)
 //	tunnel egress      appends the Geneve option
+//	underlay egress    or else sets the TTL
 //	egress             enters the qdisc           Queued
 //	transmit start     reads the final bytes
 //	transmit end       the driver accepted it     Sent
 //	drop               anywhere in between        Dropped
 //
-// No program writes to an unmarked packet or its metadata, and none discards a packet but a probe.
+// No program writes to an unmarked packet, and none discards a packet but a probe. A buffer with a marked segment is split.
 package hooks
 
 import (
@@ -57,11 +58,16 @@ const (
 	Port Role = iota + 1
 	// Underlay sends and receives tunnel packets.
 	Underlay
-	// Tunnel is a Geneve interface in external mode.
+	// Tunnel is a Geneve interface in external mode, which can send the mark's option.
 	Tunnel
 	// StackedPort is a Port whose driver passes packets to another interface of the host, as that of a VLAN or a bond does.
 	// It has no event Sent, and its flow counters have only a DueCount.
 	StackedPort
+	// PlainTunnel is a VXLAN interface, or any other Geneve interface.
+	PlainTunnel
+	// Splitter segments each buffer in software, and passes the segments to a SplitterOutput at once.
+	Splitter
+	SplitterOutput
 )
 
 // IsPort reports whether r is Port or StackedPort.
@@ -98,6 +104,8 @@ type Hooks struct {
 	peers          peerTable
 	// lowerIndexes mirrors tables.lowerInterfaces.
 	lowerIndexes []uint32
+	// tunnelPorts is the argument of SetTunnelPorts.
+	tunnelPorts atomic.Pointer[map[uint16]TunnelPort]
 }
 
 // Load loads the programs for the calling thread's network namespace. It attaches none.
@@ -146,6 +154,8 @@ func (h *Hooks) load(config Config) (err error) {
 			bpf.Ingress: loadClassifier("ht_tunnel_in", assembler.buildTunnelIngress),
 			bpf.Egress:  loadClassifier("ht_tunnel_out", assembler.buildTunnelEgress),
 		},
+		PlainTunnel:    {bpf.Ingress: loadClassifier("ht_vxlan_in", assembler.buildPlainTunnelIngress)},
+		SplitterOutput: {bpf.Egress: loadClassifier("ht_split_out", assembler.buildSplitterOutput)},
 	}
 	h.programs[StackedPort] = h.programs[Port]
 	h.probeFilter = loadClassifier("ht_probes", assembler.buildProbeFilter)
@@ -235,6 +245,9 @@ func (h *Hooks) Attach(index int, role Role) (*Interface, error) {
 	}
 	// An ingress qdisc excludes only a filter at the egress, so that is tried before anything changes.
 	for _, direction := range []bpf.Direction{bpf.Egress, bpf.Ingress} {
+		if h.programs[role][direction] == nil {
+			continue
+		}
 		attachment, err := bpf.Attach(h.programs[role][direction], index, direction)
 		if err != nil {
 			attached.Close()

@@ -78,9 +78,19 @@ type Headers struct {
 	ICMPType [2]byte
 	// NetworkHeaderSize covers the IP header and its extension headers.
 	NetworkHeaderSize uint16
-	_                 uint16
+	// LaterSegmentCount is the number of segments of a TCP buffer after its marked one, which packetIdentity then describes.
+	LaterSegmentCount uint16
 	// Fingerprint is the result of fingerprint.Compute for a packet on a tunnel, or its first segment. It is 0 if it is unknown.
 	Fingerprint uint32
+	// BufferPayloadSize is the data of a TCP buffer with several segments, and is 0 for any other packet.
+	BufferPayloadSize uint32
+}
+
+// outerHeader describes the outer IP header of a tunnel packet.
+type outerHeader struct {
+	// OuterLifetime is its TTL or hop limit, and OrdinaryLifetime is that of its TunnelPort.
+	OuterLifetime, OrdinaryLifetime uint8
+	OuterVersion, OuterHeaderOffset uint8
 }
 
 // packetIdentity is what a switch keeps of a packet when it translates or fragments it. It tells the packet from another
@@ -98,7 +108,7 @@ type EventKind uint8
 const (
 	// Marked is the arrival from a port of a packet that took an offer, or of a later fragment of one.
 	Marked EventKind = iota + 1
-	// Arrived is an arrival from a tunnel. Its mark may be corrupt.
+	// Arrived is an arrival from a tunnel. Its mark may be corrupt or compact.
 	Arrived
 	// Unfollowed is an arrival from a tunnel after which there is no event: of a probe, which is discarded, from an
 	// address that is no peer, or of a packet whose skb->mark is in use or for which no slot is free.
@@ -129,6 +139,7 @@ const (
 type Event struct {
 	Point
 	Headers
+	outerHeader
 	// Mark identifies the visit. It has this switch's hop index. SentMark is that of the bytes that were Sent.
 	Mark, SentMark [mark.Size]byte
 	// OuterDestination is the address to which a packet from a tunnel was sent.
@@ -174,7 +185,9 @@ type Event struct {
 	IsInDriver uint8
 	// HasFragmentationOffload is 1 for a datagram that the kernel or the NIC will fragment.
 	HasFragmentationOffload uint8
-	_                       [4]byte
+	// HasCompactMark is 1 for a packet that Arrived or was Sent with a compact mark.
+	HasCompactMark uint8
+	_              [3]byte
 }
 
 // slot holds the mark of a packet while it is in the switch. The packet carries the slot's index in skb->mark.
@@ -186,6 +199,8 @@ type slot struct {
 	CounterID, QueuedCount uint64
 	// The slot is not reused before ExpiryTime. QueuedCopyCount counts the copies and fragments that are in a qdisc.
 	ExpiryTime, QueuedCopyCount uint64
+	// PortPacketHash is the compactKey.PacketHash with which the packet came from a port, or 0.
+	PortPacketHash uint64
 }
 
 // globals are the variables that the programs read without a lookup. While a count is 0, they skip its table.
@@ -198,15 +213,20 @@ type globals struct {
 	PrefixMaskCount       uint64
 	FingerprintScopeCount uint64
 	// These change with each marked packet, so they have a cache line of their own.
-	VisitCount, LastCounterID uint64
-	_                         [6]uint64
-	RingHeads                 [ringCount]ringHead
-	ChecksumTable             [256]uint32
-	PrefixMasks               [maxShapeCount]Tuple
+	VisitCount, LastCounterID                 uint64
+	CompactVisitCount, UnfollowedCompactCount uint64
+	// SplitterIndex is the argument of SetSplitter.
+	SplitterIndex uint64
+	_             [3]uint64
+	RingHeads     [ringCount]ringHead
+	ChecksumTable [256]uint32
+	PrefixMasks   [maxShapeCount]Tuple
 	// ScopeUseCounts has the samplers and counters of each interface index or network, modulo its length, and
 	// FlowUseCounts has them by the hash of their flow. See prefilter.go.
 	ScopeUseCounts [1 << 14]uint32
 	FlowUseCounts  [1 << flowHashBitCount]uint32
+	// TunnelPorts is indexed by UDP port.
+	TunnelPorts [1 << 16]TunnelPort
 }
 
 // flowCounter counts the packets at a Point, from its first marked one on.
@@ -223,6 +243,9 @@ type flowCounter struct {
 	QueuedOffset, HasOffset uint64
 	// HasStackedDrop is 1 once a packet has been dropped while the driver of a StackedPort passed it on.
 	HasStackedDrop uint64
+	// MarkedPacket is the last packet that took a mark at this Point, which it did at MarkTime.
+	MarkedPacket packetIdentity
+	MarkTime     uint64
 }
 
 // Limits on the samplers of one port.
@@ -281,7 +304,8 @@ type sampler struct {
 // The other values of sampler.RequestState: before and after the first packet that lacks its requestKey.
 const requestRequired, requestMissed = 1, 2
 
-// requestKey identifies the packets from a port that can answer a marked packet which has left for it.
+// requestKey identifies the packets from a port that can answer a marked packet which has left for it. Its TagField is 0 if
+// that arrived with a compact mark.
 type requestKey struct {
 	TagField       [mark.TagSize]byte
 	PortIndex      uint32

@@ -28,8 +28,14 @@ type assembler struct {
 	*Hooks
 }
 
-func (a assembler) getGlobal(name string) bpf.Memory {
-	return bpf.Global[globals](a.tables.globals).Field(name)
+func (a assembler) getGlobals() bpf.Memory { return bpf.Global[globals](a.tables.globals) }
+
+func (a assembler) getGlobal(name string) bpf.Memory { return a.getGlobals().Field(name) }
+
+// hideFromVerifier copies variable onto itself, so that the verifier forgets its known bytes. That of Linux 6.1 follows the rest
+// of a program once for each combination of them, and the parser leaves hundreds.
+func (a assembler) hideFromVerifier(variable bpf.Memory) {
+	a.Run(asm.FnProbeReadKernel, variable.Address(), bpf.Constant(variable.Size()), variable.Address())
 }
 
 // computeChecksum returns the CRC-32C of the first 12 bytes of encoded.

@@ -9,7 +9,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// The UDP ports of tunnels.
+// The standard UDP ports of tunnels.
 const (
 	GenevePort = 6081
 	VXLANPort  = 4789
@@ -238,17 +238,23 @@ func (p *parser) countSegments(event bpf.Memory, bufferLength, segmentationSize 
 		excludeInnerHeaders(payloadSize)
 		p.JumpIf(end, bpf.Not(payloadSize.IsAbove(segmentSize)))
 		p.Set(event.Field("SegmentCount"), payloadSize.Add(segmentSize).Plus(-1).Divide(segmentSize))
+		p.If(event.Field("Protocol").Is(unix.IPPROTO_TCP), func() { p.Set(event.Field("BufferPayloadSize"), payloadSize) })
 		p.Set(event.Field("Size"), segmentSize.Add(event.Field("HeaderSize")).Add(outerSize).Subtract(payloadSize))
 	})
 }
 
-// parseTunnel sets the Link, Peer, OuterDestination and Network of event from the outer headers of a Geneve or VXLAN packet, and leaves
-// the offset at the tenant's frame. peerField is the outer address that names the peer. It returns the offsets of the
-// tunnel header and of the mark's option, which is 0 if there is none.
-func (p *parser) parseTunnel(event bpf.Memory, peerField string) (headerOffset, optionOffset bpf.Memory) {
-	port := event.Field("DestinationPort")
+// parseTunnel sets the Link, Peer, OuterDestination, outerHeader and Network of event from the outer headers of a Geneve or VXLAN packet,
+// and leaves the offset at the tenant's frame. shared is the globals, and peerField is the outer address that names the peer. It
+// returns the offsets of the tunnel header and of the mark's option, which is 0 if there is none.
+func (p *parser) parseTunnel(shared, event bpf.Memory, peerField string) (headerOffset, optionOffset bpf.Memory) {
+	port := getTunnelPort(shared, event.Field("DestinationPort"))
 	p.parseFrame(event)
-	p.JumpIf(p.failure, event.Field("Protocol").IsNot(unix.IPPROTO_UDP), bpf.All(port.IsNot(GenevePort), port.IsNot(VXLANPort)))
+	p.Set(event.Field("Link"), port.Field("Link"))
+	p.JumpIf(p.failure, event.Field("Protocol").IsNot(unix.IPPROTO_UDP), event.Field("Link").Is(0))
+	p.Set(event.Field("OrdinaryLifetime"), port.Field("OrdinaryLifetime"))
+	p.Set(event.Field("OuterLifetime"), event.Field("Lifetime"))
+	p.Set(event.Field("OuterVersion"), event.Field("Version"))
+	p.Set(event.Field("OuterHeaderOffset"), p.offset.Subtract(event.Field("NetworkHeaderSize")))
 	p.Copy(event.Field("Peer"), event.Field(peerField))
 	p.Copy(event.Field("OuterDestination"), event.Field("Destination"))
 	p.skip(bpf.Constant(udpHeaderSize))
@@ -257,9 +263,7 @@ func (p *parser) parseTunnel(event bpf.Memory, peerField string) (headerOffset, 
 		header := readHeader[tunnelHeader](p)
 		p.skip(bpf.Constant(header.Size()))
 		p.Set(event.Field("Network"), header.Field("Network").BigEndian().ShiftRight(8))
-		p.Set(event.Field("Link"), bpf.Constant(uint8(pb.Link_vxlan)))
-		p.JumpIf(end, port.Is(VXLANPort))
-		p.Set(event.Field("Link"), bpf.Constant(uint8(pb.Link_geneve)))
+		p.JumpIf(end, event.Field("Link").IsNot(int32(pb.Link_geneve)))
 		p.findMarkOption(optionOffset, p.Save(p.offset.Add(header.Field("OptionWordCount").Mask(0x3F).ShiftLeft(2))))
 	})
 	return headerOffset, optionOffset
@@ -277,4 +281,13 @@ func (p *parser) findMarkOption(optionOffset, endOffset bpf.Memory) {
 		p.skip(header.Mask(0x1F).Plus(1).ShiftLeft(2))
 	})
 	p.Set(p.offset, endOffset)
+}
+
+// readFirstOption sets the FirstOption of event if the tunnel header at headerOffset is that of Geneve, and has options.
+func (p *parser) readFirstOption(event, headerOffset bpf.Memory) {
+	p.If(event.Field("Link").Is(int32(pb.Link_geneve)), func() {
+		wordCount := bpf.Declare[uint8](p.Builder)
+		p.read(wordCount, headerOffset.Value)
+		p.If(wordCount.Mask(0x3F).IsNot(0), func() { p.read(event.Field("FirstOption"), headerOffset.Plus(tunnelHeaderSize)) })
+	})
 }

@@ -3,6 +3,7 @@ package hooks
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"net/netip"
 	"sync"
 	"time"
@@ -23,6 +24,10 @@ type peer struct {
 	LargeEventTime, MarkedEventTime uint64
 	// IsMultipath is 1 if the route depends on the UDP source port.
 	IsMultipath uint64
+	// SwitchHash is equal for the addresses of one switch, and is never anySwitch.
+	SwitchHash uint64
+	// NextCompactTime is when the token bucket of its compact marks is full again.
+	NextCompactTime uint64
 }
 
 const (
@@ -37,7 +42,18 @@ type peerTable struct {
 	mutex       sync.Mutex // Guards the fields below, and writes to that table.
 	paths       map[netip.Addr]peer
 	isMultipath map[netip.Addr]bool
+	switchIDs   map[netip.Addr]string
 }
+
+// SetPeerSwitches says, for the next call of SetPeers, which switch has each address.
+func (h *Hooks) SetPeerSwitches(switchIDs map[netip.Addr]string) {
+	h.peers.mutex.Lock()
+	defer h.peers.mutex.Unlock()
+	h.peers.switchIDs = switchIDs
+}
+
+// switchSeed seeds peer.SwitchHash.
+var switchSeed = maphash.MakeSeed()
 
 // SetMultipathPeers says, for the next call of SetPeers, which routes depend on the UDP source port.
 func (h *Hooks) SetMultipathPeers(isMultipath map[netip.Addr]bool) {
@@ -77,6 +93,7 @@ func (h *Hooks) setPeerLocked(address netip.Addr, path Path) error {
 		headerSize = ipv4HeaderSize + udpHeaderSize
 	}
 	value := peer{MaxMarkedSize: uint32(max(0, path.MaxMarkedSize-headerSize)), MeasuredMTU: uint32(max(0, path.MeasuredMTU-headerSize))}
+	value.SwitchHash = maphash.String(switchSeed, h.peers.switchIDs[address]) | 1
 	if h.peers.isMultipath[address] {
 		value.IsMultipath = 1
 	}

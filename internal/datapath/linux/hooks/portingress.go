@@ -34,7 +34,9 @@ func (a assembler) buildPortIngress() {
 		})
 		a.Block(func(unmarked bpf.Label) {
 			a.JumpIf(unmarked, a.getGlobal("SamplerCount").Is(0))
-			a.markPacket(event, a.chooseSampler(event, unmarked), unmarked)
+			a.hideFromVerifier(event)
+			a.hideFromVerifier(p.offset)
+			a.markPacket(p, event, a.chooseSampler(event, unmarked), unmarked)
 			a.Jump(done)
 		})
 		a.countFlow(event)
@@ -48,6 +50,10 @@ func (a assembler) chooseSampler(event bpf.Memory, none bpf.Label) bpf.Memory {
 	matches := a.listMatches(event, none)
 	chosenIndex, chosenTime := matches.Field("ChosenIndex"), matches.Field("ChosenTime")
 	a.Set(chosenTime, bpf.Constant(noTime))
+	// Each branch in the loop multiplies the verifier's work.
+	isUnmarkable := a.Save(bpf.Constant(0))
+	a.If(bpf.Any(bpf.All(isOffloaded(event), bpf.Not(a.isSplittable(event))), a.isFollowed(a.getSocketMark())), func() { a.Set(isUnmarkable, bpf.Constant(1)) })
+	a.hideFromVerifier(isUnmarkable)
 	a.Repeat(maxMatchCount, func(position bpf.Value, end bpf.Label) {
 		a.JumpIf(end, position.Equals(matches.Field("Count")))
 		a.Block(func(next bpf.Label) {
@@ -56,8 +62,8 @@ func (a assembler) chooseSampler(event bpf.Memory, none bpf.Label) bpf.Memory {
 			a.JumpIf(next, bpf.Not(passesFilter(event, matched)))
 			a.requireRequest(event, matched, next)
 			a.AddAtomically(matched.Field("MatchedCount"), event.Field("SegmentCount"))
-			// The segments of one buffer would share an ID.
-			a.If(bpf.Any(isOffloaded(event), a.isFollowed(a.getSocketMark())), func() {
+			// The segments of a buffer differ in their TCP flags.
+			a.If(isUnmarkable.Or(event.Field("BufferPayloadSize").Multiply(matched.Field("TCPFlagMask"))).IsNot(0), func() {
 				a.AddAtomically(matched.Field("UnmarkableCount"), event.Field("SegmentCount"))
 				a.Jump(next)
 			})
@@ -107,21 +113,27 @@ func (a assembler) requireDueOffer(event, matched bpf.Memory, notDue bpf.Label) 
 	a.setTime(event)
 	a.JumpIf(notDue, event.Field("Time").IsBelow(matched.Field("StartTime")))
 	a.If(event.Field("Time").IsBelow(matched.Field("SkipEndTime")), func() {
-		a.JumpIf(notDue, a.FetchAndAdd(matched.Field("SkippedCount"), bpf.Constant(1)).IsBelow(matched.Field("SkipCount")))
+		segmentCount := event.Field("SegmentCount")
+		a.JumpIf(notDue, bpf.Not(a.FetchAndAdd(matched.Field("SkippedCount"), segmentCount).Add(segmentCount).IsAbove(matched.Field("SkipCount"))))
 	})
 }
 
 // markPacket takes the offer of chosen, or jumps to unmarked. The event's space is reserved first, so the agent learns
 // of every offer that is taken.
-func (a assembler) markPacket(event, chosen bpf.Memory, unmarked bpf.Label) {
+func (a assembler) markPacket(p *parser, event, chosen bpf.Memory, unmarked bpf.Label) {
+	a.requireDistanceFromMark(event, unmarked)
+	a.setFingerprint(p, event)
+	a.hideFromVerifier(event)
+	a.drawSegment(event, chosen)
 	slotPointer, reserved := bpf.Declare[uint64](a.Builder), bpf.Declare[uint64](a.Builder)
 	a.Block(func(markable bpf.Label) {
 		a.Block(func(unmarkable bpf.Label) {
+			a.requireNewFingerprint(event, unmarkable)
 			a.Set(slotPointer, a.findFreeSlot(event, unmarkable).Address())
 			a.Set(reserved, a.Call(asm.FnRingbufReserve, bpf.Map(a.tables.events), bpf.Constant(event.Size()), bpf.Constant(0)))
 			a.JumpIf(markable, reserved.IsNot(0))
 		})
-		a.AddAtomically(chosen.Field("UnmarkableCount"), bpf.Constant(1))
+		a.AddAtomically(chosen.Field("UnmarkableCount"), event.Field("SegmentCount"))
 		a.Jump(unmarked)
 	})
 	offer, encoded := a.Exchange(chosen.Field("Offer"), bpf.Constant(0)), event.Field("Mark")
@@ -135,8 +147,10 @@ func (a assembler) markPacket(event, chosen bpf.Memory, unmarked bpf.Label) {
 	// The offer may be newer than the time that chooseSampler read.
 	a.setTime(event)
 	a.openSlot(event, bpf.At[slot](slotPointer, 0))
+	a.Block(func(bpf.Label) { a.Set(bpf.At[slot](slotPointer, 0).Field("PortPacketHash"), a.hashPacket(event)) })
 	a.startFlowCounter(event)
 	a.countFlow(event)
+	a.noteMarkedPacket(event)
 	a.Set(event.Field("Kind"), bpf.Constant(Marked))
 	a.Copy(bpf.At[Event](reserved, 0), event)
 	a.Run(asm.FnRingbufSubmit, reserved, bpf.Constant(0))

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // The prefilter spares a packet the parser and the hash tables if no sampler or counter can concern it. Each of those
@@ -131,7 +132,7 @@ func (a assembler) skipUntracedFrame(peek peeker, offset, scope bpf.Value, skip 
 	})
 }
 
-// skipUntracedTunnelPacket jumps to skip for most packets that are of no tunnel, or that have no room for a mark and
+// skipUntracedTunnelPacket jumps to skip for most packets that are of no tunnel, or that can have no mark and
 // whose flow has no counter.
 func (a assembler) skipUntracedTunnelPacket(peek peeker, skip bpf.Label) {
 	a.skipTunnelPacketWithoutMark(peek, skip, func(network, frameOffset bpf.Memory) {
@@ -140,16 +141,17 @@ func (a assembler) skipUntracedTunnelPacket(peek peeker, skip bpf.Label) {
 }
 
 // skipTunnelPacketWithoutMark jumps to skip for most packets that are of no tunnel. It runs handleUnmarked for most that
-// have no room for a mark.
+// can have no mark.
 func (a assembler) skipTunnelPacketWithoutMark(peek peeker, skip bpf.Label, handleUnmarked func(network, frameOffset bpf.Memory)) {
 	a.Block(func(unknown bpf.Label) {
 		network, frameOffset := bpf.Declare[uint64](a.Builder), bpf.Declare[uint64](a.Builder)
 		a.peekAtIP(peek, bpf.Constant(0), udpHeaderSize+tunnelHeaderSize, unknown, func(header, transport bpf.Memory) {
-			port, tunnel := transport.Field("DestinationPort").BigEndian(), bpf.As[tunnelHeader](transport, udpHeaderSize)
-			a.JumpIf(skip, header.Field("Protocol").IsNot(unix.IPPROTO_UDP), bpf.All(port.IsNot(GenevePort), port.IsNot(VXLANPort)))
+			link, tunnel := getTunnelPort(a.getGlobals(), transport.Field("DestinationPort").BigEndian()).Field("Link"), bpf.As[tunnelHeader](transport, udpHeaderSize)
+			a.JumpIf(skip, header.Field("Protocol").IsNot(unix.IPPROTO_UDP), link.Is(0))
+			a.JumpIf(unknown, isCompactLifetime(header.Field("Lifetime")))
 			a.Set(network, tunnel.Field("Network").BigEndian().ShiftRight(8))
 			a.Set(frameOffset, bpf.Constant(ethernetHeaderSize+header.Size()+udpHeaderSize+tunnelHeaderSize))
-			a.If(port.Is(GenevePort), func() {
+			a.If(link.Is(int32(pb.Link_geneve)), func() {
 				optionsSize := tunnel.Field("OptionWordCount").Mask(0x3F).ShiftLeft(2)
 				a.JumpIf(unknown, bpf.Not(optionsSize.IsBelow(bpf.Constant(markOptionSize))))
 				a.Set(frameOffset, frameOffset.Add(optionsSize))

@@ -11,6 +11,10 @@ import (
 
 // A guest answers before the agent has read the event of a request. The programs therefore keep the table of requests.
 
+// compactRequestLifetime is how long a request with a compact mark, whose tag is unknown, counts for every sampler at its port.
+// One that has matched an answer keeps it.
+const compactRequestLifetime = mark.CompactKeyLifetime
+
 // The types of echo messages in ICMP and ICMPv6.
 const (
 	echoRequestType, echoRequestTypeV6 = 8, 128
@@ -21,8 +25,12 @@ const (
 func (a assembler) addRequest(event bpf.Memory) {
 	a.If(event.Field("FragmentOffset").Is(0), func() {
 		key := a.makeRequestKey(event, bpf.As[[mark.TagSize]byte](event.Field("Mark"), mark.TagOffset), hasICMPType(event, echoReplyType, echoReplyTypeV6))
-		a.Run(asm.FnMapUpdateElem, bpf.Map(a.tables.requests), key.Address(), bpf.DeclareZero[uint32](a.Builder).Address(), bpf.Constant(uint64(ebpf.UpdateAny)))
+		a.storeRequest(key, event.Field("Time"))
 	})
+}
+
+func (a assembler) storeRequest(key, requestTime bpf.Memory) {
+	a.Run(asm.FnMapUpdateElem, bpf.Map(a.tables.requests), key.Address(), requestTime.Address(), bpf.Constant(uint64(ebpf.UpdateAny)))
 }
 
 // requireRequest jumps to missing if the sampler matched requires a request, and event, a packet from a port, answers none.
@@ -31,7 +39,15 @@ func (a assembler) requireRequest(event, matched bpf.Memory, missing bpf.Label) 
 		a.JumpIf(done, matched.Field("RequestState").Is(0))
 		a.Block(func(absent bpf.Label) {
 			key := a.makeRequestKey(event, matched.Field("TagField"), hasICMPType(event, echoRequestType, echoRequestTypeV6))
-			bpf.Lookup[uint32](a.Builder, a.tables.requests, key, absent)
+			a.Block(func(untagged bpf.Label) {
+				bpf.Lookup[uint64](a.Builder, a.tables.requests, key, untagged)
+				a.Jump(done)
+			})
+			a.Clear(key.Field("TagField"))
+			requestTime := a.Save(bpf.Lookup[uint64](a.Builder, a.tables.requests, key, absent))
+			a.JumpIf(absent, a.Call(asm.FnKtimeGetNs).IsAbove(requestTime.Add(bpf.Constant(compactRequestLifetime))))
+			a.Copy(key.Field("TagField"), matched.Field("TagField"))
+			a.storeRequest(key, requestTime)
 			a.Jump(done)
 		})
 		// An ICMP message without a request is an error or another ping, whenever it comes.

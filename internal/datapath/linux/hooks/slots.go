@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
 	"github.com/curiocloud/hoptrace/mark"
@@ -95,17 +96,19 @@ func (a assembler) findSlot(event bpf.Memory, socketMark bpf.Value, missing bpf.
 func (a assembler) findOwnSlot(event bpf.Memory, socketMark bpf.Value, unmarked bpf.Label) bpf.Memory {
 	a.JumpIf(unmarked, bpf.Not(a.isFollowed(socketMark)))
 	found := a.findSlot(event, socketMark, unmarked)
+	a.selectSegment(event, found)
 	a.JumpIf(unmarked, bpf.Not(hasSameIdentity(event, found)))
 	return found
 }
 
 // hasSameIdentity reports whether the packet that event describes can be that of found. Only a first fragment has a
 // sequence. An IPv6 identification is not compared, because connection tracking reassembles a datagram, and its new
-// fragments get a new one.
+// fragments get a new one. Nor is that of a TCP segment, which offloads change.
 func hasSameIdentity(event, found bpf.Memory) bpf.Condition {
 	isCompatible := func(name string) bpf.Condition {
 		return bpf.Any(event.Field(name).Equals(found.Field(name)), event.Field(name).Is(0), found.Field(name).Is(0))
 	}
-	return bpf.All(bpf.Any(event.Field("Version").Is(6), isCompatible("Identification")), isCompatible("Sequence"),
+	isSegment := bpf.All(event.Field("Protocol").Is(unix.IPPROTO_TCP), event.Field("Sequence").IsNot(0), found.Field("Sequence").IsNot(0))
+	return bpf.All(bpf.Any(event.Field("Version").Is(6), isSegment, isCompatible("Identification")), isCompatible("Sequence"),
 		bpf.Any(event.Field("Sequence").IsNot(0), found.Field("Sequence").Is(0), event.Field("FragmentOffset").IsNot(0)))
 }

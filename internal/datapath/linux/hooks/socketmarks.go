@@ -55,6 +55,12 @@ func (a assembler) setSocketMark(socketMark bpf.Value) {
 	})
 }
 
+// clearSocketMark undoes setSocketMark.
+func (a assembler) clearSocketMark() {
+	a.IfElse(a.getGlobal("TCIndexMask").Is(0), func() { a.Set(bpf.SocketBuffer("Mark"), bpf.SocketBuffer("Mark").Mask(^a.socketMarkMask)) },
+		func() { a.Set(bpf.SocketBuffer("TCIndex"), bpf.Constant(0)) })
+}
+
 // clearForeignSlot removes the slot of another network namespace from an arriving packet. The kernel does that only for skb->mark.
 func (a assembler) clearForeignSlot() {
 	a.If(bpf.All(a.getGlobal("TCIndexMask").IsNot(0), a.isFollowed(a.getSocketMark())), func() { a.Set(bpf.SocketBuffer("TCIndex"), bpf.Constant(0)) })

@@ -20,6 +20,7 @@ const (
 	maxFingerprintScopeCount = 1 << 17
 	maxDatagramCount         = 1 << 12
 	maxRequestCount          = 1 << 16
+	maxCompactKeyCount       = 1 << 19
 )
 
 // tables are the eBPF maps.
@@ -34,12 +35,14 @@ type tables struct {
 	slots, datagrams             *ebpf.Map
 	shapes, buckets, samplers    *ebpf.Map
 	flowCounters, tunnelCounters *ebpf.Map
-	// requests has the most recently used requestKeys.
+	// requests has the time of the most recently used requestKeys.
 	requests *ebpf.Map
+	// compactKeys has the compactKeyUse of each compactKey. It evicts none.
+	compactKeys *ebpf.Map
 	// ringEntries has the entries of each ring of fingerprints in turn.
 	fingerprintScopes, ringEntries *ebpf.Map
-	// matches, options, transmissions and linkRates have values for each CPU.
-	matches, options, transmissions, linkRates *ebpf.Map
+	// These have values for each CPU.
+	matches, options, transmissions, linkRates, segmentStates *ebpf.Map
 
 	// These are the memory of globals, samplers and ringEntries. Go accesses what changes there atomically.
 	shared            *globals
@@ -74,7 +77,9 @@ func (h *Hooks) createTables(config Config) (err error) {
 		foreignAddresses:  create(describeTable[Address, uint32]("foreign", ebpf.Hash, maxPeerCount, onDemand)),
 		slots:             create(describeTable[uint32, slot]("slots", ebpf.Array, h.socketMarkMask>>h.getSocketMarkShift()+1, 0)),
 		datagrams:         create(describeTable[datagramKey, markedDatagram]("datagrams", ebpf.LRUHash, maxDatagramCount, 0)),
-		requests:          create(describeTable[requestKey, uint32]("requests", ebpf.LRUHash, maxRequestCount, 0)),
+		requests:          create(describeTable[requestKey, uint64]("requests", ebpf.LRUHash, maxRequestCount, 0)),
+		compactKeys:       create(describeTable[compactKey, compactKeyUse]("compact_keys", ebpf.Hash, maxCompactKeyCount, onDemand)),
+		segmentStates:     create(describeTable[uint32, segmentState]("segments", ebpf.PerCPUArray, 1, 0)),
 		shapes:            create(describeTable[uint32, portShapes]("shapes", ebpf.Hash, maxInterfaceCount, onDemand)),
 		buckets:           create(describeTable[bucketKey, bucket]("buckets", ebpf.Hash, maxSamplerCount, onDemand)),
 		samplers:          create(describeTable[uint32, sampler]("samplers", ebpf.Array, maxSamplerCount, unix.BPF_F_MMAPABLE)),
@@ -97,6 +102,7 @@ func (h *Hooks) createTables(config Config) (err error) {
 	h.tables.shared = &shared[0]
 	h.tables.shared.ChecksumTable = *crc32.MakeTable(crc32.Castagnoli)
 	h.UseTCIndex(false)
+	h.SetTunnelPorts(nil)
 	if h.tables.sharedRingEntries, err = mapTable[ringEntry](h, h.tables.ringEntries); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
 )
@@ -61,11 +62,9 @@ func (a assembler) readLeavingPacket(device bpf.Memory, untraced bpf.Label) bpf.
 	})
 	event, p := bpf.DeclareZero[Event](a.Builder), a.newMemoryParser(data, linearSize, untraced)
 	a.IfElse(isUnderlay, func() {
-		headerOffset, optionOffset := p.parseTunnel(event, "Destination")
-		a.If(optionOffset.IsNot(0), func() {
-			p.read(event.Field("SentMark"), optionOffset.Plus(optionHeaderSize))
-			p.read(event.Field("FirstOption"), headerOffset.Plus(tunnelHeaderSize))
-		})
+		headerOffset, optionOffset := p.parseTunnel(a.getGlobals(), event, "Destination")
+		a.If(optionOffset.IsNot(0), func() { p.read(event.Field("SentMark"), optionOffset.Plus(optionHeaderSize)) })
+		a.If(a.isFollowed(a.getTracedSocketMark()), func() { p.readFirstOption(event, headerOffset) })
 	}, func() { a.Set(event.Field("PortIndex"), interfaceIndex) })
 	p.parseFrame(event)
 	a.countPackets(p, event, getArgument(0).Value, length, readSharedInfo[uint16](a, getArgument(0).Value, a.kernel.segmentationSize))
@@ -92,6 +91,7 @@ func (a assembler) buildTransmitStart() {
 			a.Block(func(unmarked bpf.Label) {
 				a.findOwnSlot(event, socketMark, unmarked)
 				a.setTime(event)
+				a.confirmCompactMark(event)
 			})
 			a.endTransmission(otherTransmission)
 			a.startTransmission(plainTransmission, event)
@@ -104,7 +104,7 @@ func (a assembler) buildTransmitStart() {
 			role := bpf.LookupNumber[uint32](a.Builder, a.tables.interfaces, event.Field("InterfaceIndex"), noRole)
 			a.JumpIf(done, bpf.All(role.IsNot(int32(Underlay)), role.IsNot(int32(Port))))
 		})
-		a.describeBuffer(event, a.findSlot(event, socketMark, done), getArgument(0))
+		a.describeBuffer(event, a.findSlot(event, socketMark, done), getArgument(0), done)
 		a.setTime(event)
 		a.startTransmission(otherTransmission, event)
 	})
@@ -151,10 +151,11 @@ func (a assembler) buildTransmitEnd() {
 		})
 		event := a.takeTransmission(plainTransmission, done)
 		a.JumpIf(done, isRefused)
-		a.If(event.Field("PortIndex").Is(0), func() {
+		// The receiver may not count an unmarked packet whose own TTL is that of a compact mark.
+		a.If(bpf.All(event.Field("PortIndex").Is(0), bpf.Any(bpf.Not(mayArriveAsCompact(event)), event.Field("HasCompactMark").IsNot(0))), func() {
 			a.countOnTunnel(event)
 			a.Block(func(uncovered bpf.Label) {
-				a.JumpIf(uncovered, bpf.As[uint8](event.Field("SentMark"), 0).IsNot(0))
+				a.JumpIf(uncovered, bpf.As[uint8](event.Field("SentMark"), 0).Or(event.Field("HasCompactMark")).IsNot(0))
 				a.requireScope(event, uncovered)
 				a.appendFingerprint(event)
 			})
@@ -204,14 +205,25 @@ func (a assembler) countEgressDrop() {
 }
 
 // describeBuffer gives event the outermost IP header of buffer, an sk_buff with the slot found, if that can be read. It also
-// sets the fields about its connection.
-func (a assembler) describeBuffer(event, found, buffer bpf.Memory) {
+// sets the fields about its connection. It jumps to otherSegment for any TCP packet but the marked one, such as another
+// segment of its buffer.
+func (a assembler) describeBuffer(event, found, buffer bpf.Memory, otherSegment bpf.Label) {
 	a.Block(func(parsed bpf.Label) {
 		a.Block(func(failure bpf.Label) {
 			offset, head, tail := readKernel[uint16](a, buffer, a.kernel.networkHeader), readKernel[uint64](a, buffer, a.kernel.head), readKernel[uint32](a, buffer, a.kernel.tail)
 			p := a.newMemoryParser(head.Add(offset), tail.Subtract(offset), failure)
 			p.parsePacket(event, readHeader[uint8](p).ShiftRight(4).Is(4))
-			a.If(bpf.Not(hasSameIdentity(event, found)), func() { a.Set(event.Field("HasOtherHeader"), bpf.Constant(1)) })
+			isTCP := event.Field("Protocol").Is(unix.IPPROTO_TCP)
+			a.If(isTCP, func() {
+				length := readKernel[uint64](a, buffer, a.kernel.data)
+				a.Set(length, length.Add(readKernel[uint32](a, buffer, a.kernel.length)).Subtract(head).Subtract(offset))
+				p.countSegments(event, length, readSharedInfo[uint16](a, buffer.Value, a.kernel.segmentationSize), func(bpf.Memory) {})
+				a.selectSegment(event, found)
+			})
+			a.If(bpf.Not(hasSameIdentity(event, found)), func() {
+				a.JumpIf(otherSegment, isTCP)
+				a.Set(event.Field("HasOtherHeader"), bpf.Constant(1))
+			})
 			a.Jump(parsed)
 		})
 		a.Clear(event.Field("Tuple"))
@@ -240,7 +252,7 @@ func (a assembler) buildUpcall() {
 			a.JumpIf(done, readKernel[uint64](a, namespace, a.kernel.namespaceCookie).DiffersFrom(bpf.Constant(a.namespaceCookie)))
 		})
 		event := bpf.DeclareZero[Event](a.Builder)
-		a.describeBuffer(event, a.findSlot(event, socketMark.Value, done), buffer)
+		a.describeBuffer(event, a.findSlot(event, socketMark.Value, done), buffer, done)
 		a.setTime(event)
 		a.reportEvent(event, Upcalled)
 	})
@@ -254,7 +266,7 @@ func (a assembler) reportMarkedDrop() {
 		a.JumpIf(done, bpf.Not(a.isFollowed(socketMark)), bpf.Not(a.isInNamespace(device)))
 		event := bpf.DeclareZero[Event](a.Builder)
 		found := a.findSlot(event, socketMark, done)
-		a.describeBuffer(event, found, getArgument(0))
+		a.describeBuffer(event, found, getArgument(0), done)
 		a.Block(func(notInDriver bpf.Label) {
 			a.JumpIf(notInDriver, bpf.LookupNumber[transmission](a.Builder, a.tables.transmissions, bpf.Constant(plainTransmission), notInDriver).Field("Buffer").DiffersFrom(getArgument(0)))
 			a.Set(event.Field("IsInDriver"), bpf.Constant(1))

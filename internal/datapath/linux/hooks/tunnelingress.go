@@ -2,15 +2,25 @@ package hooks
 
 import "github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
 
-// buildTunnelIngress is the program for packets from a Geneve interface, after receive offload. It reports a marked packet
-// that no Underlay has seen.
+// buildPlainTunnelIngress is the program for packets from a VXLAN interface, after receive offload.
+func (a assembler) buildPlainTunnelIngress() {
+	a.restoreSlot()
+	a.countUnseenCompactMark(bpf.Constant(0))
+	a.Return(bpf.Continue)
+}
+
+// buildTunnelIngress is buildPlainTunnelIngress for a Geneve interface. It also reports a packet with the mark's option that
+// no Underlay has seen.
 //
 // No ingress program may write tunnel metadata. bpf_skb_set_tunnel_opt sets the option flags of every tunnel type, and Open
 // vSwitch drops a packet with such metadata unless it has a cached flow.
 func (a assembler) buildTunnelIngress() {
+	a.restoreSlot()
 	a.Block(func(done bpf.Label) {
 		a.JumpIf(done, a.isFollowed(a.getSocketMark()))
 		options, size := a.readTunnelOptions(done)
+		a.If(size.IsNegative(), func() { a.Clear(size) })
+		a.countUnseenCompactMark(size.Value)
 		a.JumpIf(done, size.IsBelow(bpf.Constant(markOptionSize)), size.IsAbove(bpf.Constant(maxOptionsSize)))
 		event := bpf.DeclareZero[Event](a.Builder)
 		// The offsets are 4 more than those in options, because findMarkOption leaves 0 if there is no mark.

@@ -15,15 +15,18 @@ func (a assembler) buildUnderlayIngress() {
 	a.Block(func(done bpf.Label) {
 		a.skipUntracedTunnelPacket(a.peekInPlace, done)
 		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
-		headerOffset, optionOffset := p.parseTunnel(event, "Source")
+		headerOffset, optionOffset := p.parseTunnel(a.getGlobals(), event, "Source")
 		p.parseFrame(event)
 		a.countPackets(p, event, bpf.Context(), bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
 		a.setFingerprint(p, event)
-		a.If(optionOffset.IsNot(0), func() {
-			p.read(event.Field("Mark"), optionOffset.Plus(optionHeaderSize))
-			p.read(event.Field("FirstOption"), headerOffset.Plus(tunnelHeaderSize))
+		describeArrival := func() {
+			p.readFirstOption(event, headerOffset)
 			a.Set(event.Field("InterfaceIndex"), bpf.SocketBuffer("InterfaceIndex"))
 			a.setTime(event)
+		}
+		a.If(optionOffset.IsNot(0), func() {
+			p.read(event.Field("Mark"), optionOffset.Plus(optionHeaderSize))
+			describeArrival()
 			a.Block(func(corrupt bpf.Label) {
 				a.validateMark(event.Field("Mark"), corrupt)
 				a.followArrival(event)
@@ -31,7 +34,14 @@ func (a assembler) buildUnderlayIngress() {
 			})
 			a.reportEvent(event, Arrived)
 		})
-		a.JumpIf(done, a.Call(asm.FnMapLookupElem, bpf.Map(a.tables.foreignAddresses), event.Field("OuterDestination").Address()).IsNot(0))
+		a.Block(func(bpf.Label) {
+			a.JumpIf(done, a.Call(asm.FnMapLookupElem, bpf.Map(a.tables.foreignAddresses), event.Field("OuterDestination").Address()).IsNot(0))
+		})
+		a.If(hasCompactLifetime(event), func() {
+			describeArrival()
+			a.followCompactArrival(p, event)
+			a.Jump(done)
+		})
 		a.countFlow(event)
 		a.countOnTunnel(event)
 		a.requireScope(event, done)
@@ -71,7 +81,7 @@ func (a assembler) buildProbeFilter() {
 	a.Block(func(done bpf.Label) {
 		a.skipTunnelPacketWithoutMark(a.peekInPlace, done, func(bpf.Memory, bpf.Memory) { a.Jump(done) })
 		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
-		_, optionOffset := p.parseTunnel(event, "Source")
+		_, optionOffset := p.parseTunnel(a.getGlobals(), event, "Source")
 		a.JumpIf(done, optionOffset.Is(0))
 		p.read(event.Field("Mark"), optionOffset.Plus(optionHeaderSize))
 		a.JumpIf(done, bpf.Not(isProbe(event.Field("Mark"))))

@@ -18,6 +18,7 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/net/ipv4"
 
 	"github.com/curiocloud/hoptrace/agent/conformance"
 	"github.com/curiocloud/hoptrace/internal/lab/grantsigner"
@@ -185,9 +186,13 @@ func (r *Rig) Listen(t testing.TB, address netip.Addr, port uint16) (socket *net
 }
 
 func (r *Rig) receiveOutputs(socket *net.UDPConn, decode func([]byte) conformance.Output) {
-	buffer := make([]byte, 2048)
-	for size, err := socket.Read(buffer); err == nil; size, err = socket.Read(buffer) {
+	buffer, connection := make([]byte, 2048), ipv4.NewPacketConn(socket)
+	if connection.SetControlMessage(ipv4.FlagTTL, true) != nil {
+		return // The test has closed the socket.
+	}
+	for size, control, _, err := connection.ReadFrom(buffer); err == nil; size, control, _, err = connection.ReadFrom(buffer) {
 		output := decode(slices.Clone(buffer[:size]))
+		output.OuterTTL = uint8(control.TTL)
 		if output.IsPort {
 			r.toPort.received.Add(1)
 		} else if counts := r.findCounts(output.Frame); counts != nil {
@@ -215,6 +220,16 @@ func (r *Rig) SendFromTunnel(encodedMark, frame []byte) error {
 		r.CountSent(frame)
 	}
 	return r.sendDatagram(encodedMark, frame, false)
+}
+
+// SendFromTunnelWithTTL implements conformance.CompactReceiver.
+func (r *Rig) SendFromTunnelWithTTL(outerTTL uint8, frame []byte) error {
+	connection := ipv4.NewPacketConn(r.Sender)
+	previousTTL, err := connection.TTL()
+	if err != nil {
+		return err
+	}
+	return errors.Join(connection.SetTTL(int(outerTTL)), r.SendFromTunnel(nil, frame), connection.SetTTL(previousTTL))
 }
 
 // SendProbeFromTunnel implements conformance.ProbeReceiver.

@@ -1,0 +1,394 @@
+package linux_test
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curiocloud/hoptrace/agent/conformance"
+	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
+	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
+	"github.com/curiocloud/hoptrace/internal/lab/realnet/switchtest"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// overlayConfig describes two hosts with a guest each, a bridge and a plain VXLAN interface, on a routed underlay with an MTU of 1,500.
+type overlayConfig struct {
+	// tunnelOptions are those of "ip link add type vxlan". The default is the standard port.
+	tunnelOptions                  string
+	hasIPv6Underlay, hasIPv6Guests bool
+	// hasGateway puts a third host between them, which routes from one tunnel to another and translates the source address.
+	hasGateway bool
+}
+
+// overlay has the hosts in the order of the path.
+type overlay struct {
+	overlayConfig
+	router     *netns.Namespace
+	hosts      []*pairedHost
+	collectors []*collector
+	guestMTU   int
+}
+
+// formatUnderlayAddress returns address number 1, the host's, or 2, the router's, of the link of the host with index.
+func (o *overlay) formatUnderlayAddress(index, number int) string {
+	if o.hasIPv6Underlay {
+		return fmt.Sprintf("2001:db8:%d::%d", index, number)
+	}
+	return fmt.Sprintf("198.18.%d.%d", index, number)
+}
+
+// getGuestAddress returns the address of the guest on side 0 or 1, or with isGateway that of its router.
+func (o *overlay) getGuestAddress(side int, isGateway bool) netip.Addr {
+	subnet, number := 0, 1+side
+	if o.hasGateway {
+		subnet = side
+	}
+	if isGateway {
+		number = 9
+	}
+	if o.hasIPv6Guests {
+		return netip.MustParseAddr(fmt.Sprintf("fd00:%d::%d", subnet, number))
+	}
+	return netip.AddrFrom4([4]byte{10, 0, byte(subnet), byte(number)})
+}
+
+func formatAddressCommand(address any, interfaceName string) string {
+	if strings.Contains(fmt.Sprint(address), ":") {
+		return fmt.Sprintf("address add %s/64 dev %s nodad", address, interfaceName)
+	}
+	return fmt.Sprintf("address add %s/24 dev %s", address, interfaceName)
+}
+
+func createForwardingNamespace(t testing.TB) *netns.Namespace {
+	namespace := switchtest.CreateNamespace(t)
+	requireSuccess(t, namespace.SetParameter("ipv4/ip_forward", "1"), namespace.SetParameter("ipv6/conf/all/forwarding", "1"), enableIPv6(namespace))
+	return namespace
+}
+
+func enableIPv6(namespace *netns.Namespace) error {
+	return cmp.Or(namespace.SetParameter("ipv6/conf/default/disable_ipv6", "0"), namespace.SetParameter("ipv6/conf/default/accept_dad", "0"))
+}
+
+func (o *overlay) formatTunnelCommand(name string, network, index, peerIndex int) string {
+	return fmt.Sprintf("link add %s up type vxlan id %d local %s remote %s dev eth0 %s",
+		name, network, o.formatUnderlayAddress(index, 1), o.formatUnderlayAddress(peerIndex, 1), cmp.Or(o.tunnelOptions, "dstport 4789"))
+}
+
+// addHost connects a host to the router. The router segments each buffer, as the wire of a physical NIC would.
+func (o *overlay) addHost(t testing.TB) {
+	index := len(o.hosts)
+	h, uplink := &pairedHost{Host: &linuxhost.Host{Namespace: createForwardingNamespace(t), Directory: t.TempDir()}}, fmt.Sprint("uplink", index)
+	requireSuccess(t, h.ConnectWithOffloads("eth0", o.router, uplink, 1500), o.router.RunIP(formatAddressCommand(o.formatUnderlayAddress(index, 2), uplink), "link set "+uplink+" gso_max_segs 1"),
+		h.RunIP(formatAddressCommand(o.formatUnderlayAddress(index, 1), "eth0"), "route add default via "+o.formatUnderlayAddress(index, 2)))
+	h.collector, o.hosts = switchtest.IssueCertificates(t, filepath.Join(h.Directory, "certificates")), append(o.hosts, h)
+}
+
+// buildOverlay starts no agent.
+func buildOverlay(t testing.TB, config overlayConfig) *overlay {
+	requireLinuxHost(t, "ping")
+	o := &overlay{overlayConfig: config, router: createForwardingNamespace(t), guestMTU: 1450}
+	if config.hasIPv6Underlay {
+		o.guestMTU = 1430
+	}
+	for o.addHost(t); len(o.hosts) < 2 || (config.hasGateway && len(o.hosts) < 3); {
+		o.addHost(t)
+	}
+	for side, h := range o.getEnds() {
+		index, peerIndex := side*(len(o.hosts)-1), 1-side
+		if config.hasGateway {
+			peerIndex = 1
+		}
+		h.guest = switchtest.CreateNamespace(t)
+		requireSuccess(t, enableIPv6(h.guest), h.ConnectWithOffloads("tap0", h.guest, "eth0", o.guestMTU),
+			h.RunIP(o.formatTunnelCommand("vxlan0", o.getNetwork(index), index, peerIndex), "link add br0 up type bridge mcast_snooping 0", "link set vxlan0 master br0", "link set tap0 master br0"),
+			h.guest.RunIP(formatAddressCommand(o.getGuestAddress(side, false), "eth0"), fmt.Sprint("route add default via ", o.getGuestAddress(side, true))))
+		if name := fmt.Sprint("vxlan", side); config.hasGateway {
+			requireSuccess(t, o.hosts[1].RunIP(o.formatTunnelCommand(name, o.getNetwork(index), 1, index), formatAddressCommand(o.getGuestAddress(side, true), name)))
+		}
+	}
+	if config.hasGateway {
+		requireSuccess(t, o.hosts[1].ApplyRules("table inet lab { chain translate { type nat hook postrouting priority 100; oifname vxlan1 masquerade; }; }"))
+	}
+	waitUntil(t, "the guests reach each other", func() bool {
+		_, err := o.hosts[0].guest.Run(nil, "ping", "-c", "1", "-W", "1", o.getGuestAddress(1, false).String())
+		return err == nil
+	})
+	return o
+}
+
+func (o *overlay) getEnds() [2]*pairedHost {
+	return [2]*pairedHost{o.hosts[0], o.hosts[len(o.hosts)-1]}
+}
+
+// getNetwork returns that of the port of the host with index, or that from which the gateway receives.
+func (o *overlay) getNetwork(index int) int { return conformance.Network + index/2 }
+
+// startAgents also connects a collector to each. lastFlags are for the agent of the last host.
+func (o *overlay) startAgents(t testing.TB, lastFlags ...string) {
+	for index, h := range o.hosts {
+		var peers strings.Builder
+		for other := range o.hosts {
+			if other != index {
+				fmt.Fprintf(&peers, "%s hv%d\n", o.formatUnderlayAddress(other, 1), other)
+			}
+		}
+		peersPath, portsPath := filepath.Join(h.Directory, "overlay-peers"), filepath.Join(h.Directory, "overlay-ports")
+		requireSuccess(t, os.WriteFile(peersPath, []byte(peers.String()), 0o600), os.WriteFile(portsPath, fmt.Appendln(nil, "tap0", conformance.SourcePortName, o.getNetwork(index)), 0o600))
+		flags := []string{"--peers-file", peersPath, "--ports-file", portsPath, "--refresh-interval=100ms"}
+		if h.peer = netip.MustParseAddr(o.formatUnderlayAddress(index, 2)); index == len(o.hosts)-1 {
+			flags = append(flags, lastFlags...)
+		}
+		h.startAgent(t, flags...)
+	}
+	for _, h := range o.hosts {
+		o.collectors = append(o.collectors, connectCollector(t, h.Dial))
+	}
+}
+
+func startOverlay(t *testing.T, config overlayConfig) *overlay {
+	t.Parallel()
+	o := buildOverlay(t, config)
+	o.startAgents(t)
+	return o
+}
+
+// claimFlow makes the trace log the packets of tuple that arrive with a compact mark.
+func (c *collector) claimFlow(tuple flow.Tuple) {
+	c.requestTime++
+	claim := &pb.Claim{ClaimId: 1, Flow: &pb.NetworkFlow{Network: tuple.Network, Flow: tuple.Selector().Proto()}, Since: c.status.GetReplyTime(), HopIndex: 1}
+	request := &pb.Subscribe{Tag: c.tag, DriverId: 1, RequestTime: c.requestTime, Lease: int64(time.Hour), FlushInterval: int64(time.Hour), Claims: []*pb.Claim{claim}, ClaimEpoch: c.status.GetEpoch()}
+	requireSuccess(c, c.connection.Send(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{request}}))
+	c.receiveUntil(func() bool { return len(c.status.GetClaims()) > 0 })
+}
+
+// traceFlow connects the guests, and grants markCount marks to that flow.
+func (o *overlay) traceFlow(t testing.TB, protocol flow.Protocol, markCount uint32) (client, server net.Conn) {
+	tuple := flow.Tuple{Protocol: protocol, Source: o.getGuestAddress(0, false), SourcePort: 4000, Destination: o.getGuestAddress(1, false), DestinationPort: 5000}
+	client, server = connectAddresses(t, o.getEnds(), protocol, netip.AddrPortFrom(tuple.Source, tuple.SourcePort), netip.AddrPortFrom(tuple.Destination, tuple.DestinationPort))
+	for index, c := range o.collectors[1:] {
+		claimed := tuple
+		if claimed.Network = uint32(o.getNetwork(1 + index)); index > 0 {
+			claimed.Source = o.getGuestAddress(1, true)
+		}
+		c.claimFlow(claimed)
+	}
+	o.collectors[0].openSampler(tuple.Selector(), markCount, 200)
+	return client, server
+}
+
+// sendUntilMarked calls send until the sampler has used its markCount marks, and fetches the records.
+func (o *overlay) sendUntilMarked(t testing.TB, markCount uint32, send func()) {
+	waitUntil(t, "all packets are marked", func() bool {
+		send()
+		o.collectors[0].subscribe()
+		return o.collectors[0].getSampler().GetMarkedCount() == markCount
+	})
+	for _, c := range o.collectors {
+		c.fetch()
+	}
+}
+
+// transferData returns when server has read what client has written.
+func transferData(t testing.TB, client, server net.Conn, sent []byte) {
+	written, received := make(chan error, 1), make([]byte, len(sent))
+	go func() {
+		_, err := client.Write(sent)
+		written <- err
+	}()
+	requireSuccess(t, server.SetReadDeadline(time.Now().Add(waitTimeout)))
+	_, err := io.ReadFull(server, received)
+	if requireSuccess(t, err, <-written); !bytes.Equal(received, sent) {
+		t.Fatal("the data was altered")
+	}
+}
+
+// newDatagramSender returns a function that transfers a datagram of the guests' MTU, which differs from the earlier ones.
+func (o *overlay) newDatagramSender(t testing.TB, client, server net.Conn) func() {
+	payload := make([]byte, o.guestMTU-map[bool]int{false: 28, true: 48}[o.hasIPv6Guests])
+	return func() {
+		binary.BigEndian.PutUint32(payload, binary.BigEndian.Uint32(payload)+1)
+		transferData(t, client, server, payload)
+	}
+}
+
+// countMatchingRecords returns the number of records of kind for which isCounted holds.
+func (c *collector) countMatchingRecords(kind pb.EventKind, isCounted func(record) bool) (count int) {
+	for _, logged := range c.records {
+		if logged.GetKind() == kind && isCounted(logged) {
+			count++
+		}
+	}
+	return count
+}
+
+// expectFollowedPackets checks that each of markCount packets has an arrive and a leave at each host, with equal fingerprints at
+// the ends of each link and the same flow count everywhere.
+func (o *overlay) expectFollowedPackets(t *testing.T, markCount int) {
+	t.Helper()
+	sentCounts := map[uint32]uint64{}
+	for index, c := range o.collectors {
+		arrivalCounts := map[uint32]uint64{}
+		arrivalCount := c.countMatchingRecords(pb.EventKind_arrive, func(logged record) bool {
+			sentCount, wasSent := sentCounts[logged.Fingerprint]
+			arrivalCounts[uint32(logged.PacketID)] = logged.FlowCount
+			return index == 0 || (wasSent && logged.FlowCount-o.getFirstCount(c, pb.EventKind_arrive) == sentCount)
+		})
+		clear(sentCounts)
+		leaveCount := c.countMatchingRecords(pb.EventKind_leave, func(logged record) bool {
+			count := logged.FlowCount - o.getFirstCount(c, pb.EventKind_leave)
+			sentCounts[logged.Fingerprint] = count
+			return logged.GetHasCompactMark() == (index < len(o.hosts)-1) && int(logged.Size) <= o.guestMTU && count == arrivalCounts[uint32(logged.PacketID)]-o.getFirstCount(c, pb.EventKind_arrive)
+		})
+		if arrivalCount != markCount || leaveCount != markCount || len(c.records) != 2*markCount || c.gapCount > 0 {
+			t.Errorf("host %d has %d gaps and %d records, of which %d arrivals and %d leaves fit; expected no gap and %d of each: %v", index, c.gapCount, len(c.records), arrivalCount, leaveCount, markCount, c.records)
+		}
+	}
+}
+
+// getFirstCount returns the least flow count among the records of kind.
+func (o *overlay) getFirstCount(c *collector, kind pb.EventKind) (first uint64) {
+	c.countMatchingRecords(kind, func(logged record) bool {
+		first = min(cmp.Or(first, logged.FlowCount), logged.FlowCount)
+		return false
+	})
+	return first
+}
+
+func TestCompactMarkFollowsFullSizeDatagrams(t *testing.T) {
+	for name, config := range map[string]overlayConfig{
+		"IPv6 on IPv4, port 8472": {tunnelOptions: "dstport 8472", hasIPv6Guests: true},
+		"IPv4 on IPv6, TTL 255":   {tunnelOptions: "dstport 4789 ttl 255", hasIPv6Underlay: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const markCount = 20
+			o := startOverlay(t, config)
+			client, server := o.traceFlow(t, flow.UDP, markCount)
+			o.sendUntilMarked(t, markCount, o.newDatagramSender(t, client, server))
+			o.expectFollowedPackets(t, markCount)
+		})
+	}
+}
+
+func TestCompactMarkFollowsOneSegmentOfEachBuffer(t *testing.T) {
+	for name, config := range map[string]overlayConfig{
+		"IPv4 through a NAT": {hasGateway: true},
+		"IPv6 on IPv6":       {hasIPv6Underlay: true, hasIPv6Guests: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const markCount = 40
+			o := startOverlay(t, config)
+			client, server := o.traceFlow(t, flow.TCP, markCount)
+			// The first marked packet starts the counters. The kernel may reorder the buffers of a larger write.
+			transferData(t, client, server, []byte{0})
+			o.sendUntilMarked(t, markCount, func() {
+				transferData(t, client, server, make([]byte, 8*o.guestMTU))
+				readSettledConnection(t, client)
+			})
+			o.expectFollowedPackets(t, markCount)
+			if count := o.collectors[0].getSampler().GetDatapathUnmarkableCount(); count > 0 {
+				t.Errorf("%d packets were unmarkable, expected 0", count)
+			}
+		})
+	}
+}
+
+func TestBuffersStayWholeBeforeAShortQueue(t *testing.T) {
+	t.Parallel()
+	o := buildOverlay(t, overlayConfig{})
+	_, err := o.hosts[0].Run(nil, strings.Fields("tc qdisc add dev eth0 root pfifo limit 32")...)
+	requireSuccess(t, err)
+	o.startAgents(t)
+	client, server := o.traceFlow(t, flow.TCP, 1)
+	transferData(t, client, server, make([]byte, 8*o.guestMTU))
+	if o.collectors[0].fetch(); len(o.collectors[0].records) > 0 || o.collectors[0].watermark.GetSamplers()[0].GetMatchedCount() < 8 {
+		t.Errorf("the records are %v and the watermark is {%v}, expected 8 matches without a mark", o.collectors[0].records, o.collectors[0].watermark)
+	}
+}
+
+// Without an identification, IPv6 datagrams with one payload have one fingerprint.
+func TestEqualPacketsTakeOneCompactMark(t *testing.T) {
+	o := startOverlay(t, overlayConfig{hasIPv6Guests: true})
+	client, server := o.traceFlow(t, flow.UDP, 2)
+	waitUntil(t, "an equal packet has been passed over", func() bool {
+		transferData(t, client, server, []byte("equal"))
+		o.collectors[0].subscribe()
+		return o.collectors[0].getSampler().GetDatapathUnmarkableCount() > 0
+	})
+	o.sendUntilMarked(t, 2, o.newDatagramSender(t, client, server))
+	o.expectFollowedPackets(t, 2)
+}
+
+func TestTunnelThatInheritsItsTTLCarriesNoCompactMark(t *testing.T) {
+	o := startOverlay(t, overlayConfig{tunnelOptions: "dstport 4789 ttl inherit"})
+	requireSuccess(t, o.hosts[0].guest.SetParameter("ipv4/ip_default_ttl", "192"))
+	client, server := o.traceFlow(t, flow.UDP, 3)
+	o.sendUntilMarked(t, 3, o.newDatagramSender(t, client, server))
+	missingCount := o.collectors[0].countMatchingRecords(pb.EventKind_leave, func(logged record) bool { return logged.GetMarkMissing() && !logged.GetHasCompactMark() })
+	if receiver := o.collectors[1]; missingCount != 3 || len(receiver.records)+receiver.gapCount > 0 {
+		t.Errorf("%d packets left without a mark, and the receiver has %d gaps and the records %v; expected 3 and nothing", missingCount, receiver.gapCount, receiver.records)
+	}
+}
+
+// The receiver's silence about these packets must not prove that the link has lost them.
+func TestUnfollowedCompactMarkIsAGap(t *testing.T) {
+	for name, changeReceiver := range map[string]func(*pairedHost) (flags []string, err error){
+		"from an address that is no peer": func(*pairedHost) ([]string, error) { return []string{"--peers-file", os.DevNull}, nil },
+		"by an omitted interface": func(h *pairedHost) ([]string, error) {
+			return nil, h.RunIP("link set eth0 name omitted", "link add eth0 up type veth peer name unused")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := buildOverlay(t, overlayConfig{})
+			flags, err := changeReceiver(o.hosts[1])
+			requireSuccess(t, err)
+			o.startAgents(t, flags...)
+			client, server := o.traceFlow(t, flow.UDP, 1)
+			o.sendUntilMarked(t, 1, o.newDatagramSender(t, client, server))
+			if receiver := o.collectors[1]; receiver.gapCount == 0 || len(receiver.records) > 0 {
+				t.Errorf("the receiver has %d gaps and the records %v, expected only a gap", receiver.gapCount, receiver.records)
+			}
+		})
+	}
+}
+
+func TestCompactMarksBeyondAPeersRateAreAGap(t *testing.T) {
+	t.Parallel()
+	o := buildOverlay(t, overlayConfig{})
+	_, err := o.router.Run(strings.NewReader("table ip lab { chain raise { type filter hook postrouting priority 0; oifname uplink1 ip ttl set 180; }; }"), "nft", "--file", "-")
+	requireSuccess(t, err)
+	o.startAgents(t, "--metrics-address=127.0.0.1:7482")
+	client, server := connectAddresses(t, o.getEnds(), flow.TCP, netip.AddrPortFrom(o.getGuestAddress(0, false), 4000), netip.AddrPortFrom(o.getGuestAddress(1, false), 5000))
+	receiver := &fixture{host: o.hosts[1].Host}
+	waitUntil(t, "a compact mark is not followed", func() bool {
+		transferData(t, client, server, make([]byte, 4<<20))
+		return !strings.Contains(receiver.readMetrics(t), "unfollowed_compact_marks_total 0\n")
+	})
+	if o.collectors[1].fetch(); o.collectors[1].gapCount == 0 {
+		t.Error("the receiver has no gap")
+	}
+}
+
+func TestCopiesThatVXLANFloodsAreRecordedAsFlooded(t *testing.T) {
+	t.Parallel()
+	o := buildOverlay(t, overlayConfig{tunnelOptions: "dstport 4789 nolearning"})
+	_, err := o.hosts[0].Run(nil, strings.Fields("bridge fdb append 00:00:00:00:00:00 dev vxlan0 dst "+o.formatUnderlayAddress(0, 2))...)
+	requireSuccess(t, err)
+	o.startAgents(t)
+	client, server := o.traceFlow(t, flow.UDP, 1)
+	o.sendUntilMarked(t, 1, o.newDatagramSender(t, client, server))
+	if count := o.collectors[0].countMatchingRecords(pb.EventKind_leave, func(logged record) bool { return logged.GetIsFlooded() }); count != 2 {
+		t.Errorf("the records are %v, expected 2 flooded leaves", o.collectors[0].records)
+	}
+}

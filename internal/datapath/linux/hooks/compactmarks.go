@@ -1,0 +1,256 @@
+package hooks
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
+
+	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
+	"github.com/curiocloud/hoptrace/mark"
+)
+
+// A packet that leaves without the 16-byte mark gets the compact one, which is its outer TTL. Its fingerprint identifies it
+// on the link.
+
+const (
+	// maxRouterCount is the number of routers that a compact mark survives.
+	maxRouterCount = mark.CompactTTL - mark.MinCompactTTL
+	// compactVisitFlags is the first byte of the Event.Mark of a compact arrival, and of no valid mark. The tag field is 0, and
+	// the checksum field numbers the visit.
+	compactVisitFlags = 0x01
+	// A peer may send one compact mark in each compactArrivalInterval, with bursts of compactArrivalBurst.
+	compactArrivalInterval, compactArrivalBurst = 100 * time.Microsecond, 200 * time.Millisecond
+	// anySwitch is the compactKey.SwitchHash of a packet as it came from a port.
+	anySwitch = 0
+)
+
+// compactKey identifies the packets to one switch that the receiver cannot tell apart.
+type compactKey struct {
+	SwitchHash, PacketHash uint64
+}
+
+// compactKeyUse reserves a compactKey for the visit with Mark, until ExpiryTime.
+type compactKeyUse struct {
+	ExpiryTime uint64
+	Mark       [mark.Size]byte
+}
+
+// IsCompactVisit reports whether the packet of e arrived with a compact mark, so that e.Mark only identifies its visit.
+func (e *Event) IsCompactVisit() bool { return e.Mark[0] == compactVisitFlags && e.SocketMark != 0 }
+
+// CanCarryCompactMarks reports whether a tunnel whose packets have the outer TTL lifetime can carry compact marks. Its
+// unmarked packets must pass every router that a marked one passes, and must not arrive with the TTL of a marked one.
+func CanCarryCompactMarks(lifetime uint8) bool {
+	return lifetime > maxRouterCount && (lifetime < mark.MinCompactTTL || lifetime > mark.CompactTTL+maxRouterCount)
+}
+
+func isInRange(value bpf.Memory, first, last int) bpf.Condition {
+	return value.Plus(-first).IsBelow(bpf.Constant(last - first + 1))
+}
+
+// isCompactLifetime is mark.IsCompactTTL.
+func isCompactLifetime(lifetime bpf.Memory) bpf.Condition {
+	return isInRange(lifetime, mark.MinCompactTTL, mark.CompactTTL)
+}
+
+// mayArriveAsCompact reports whether the receiver may take the sent packet of event for one with a compact mark.
+func mayArriveAsCompact(event bpf.Memory) bpf.Condition {
+	return isInRange(event.Field("OuterLifetime"), mark.MinCompactTTL, mark.CompactTTL+maxRouterCount)
+}
+
+// setOuterLifetime replaces the outer TTL of the tunnel packet of event, which p has parsed, with a single write.
+func (a assembler) setOuterLifetime(p *parser, event bpf.Memory, lifetime bpf.Value) {
+	const hopLimitOffset, ttlOffset = 7, 8
+	type ttlWord struct {
+		Lifetime, Protocol uint8
+		Checksum           uint16
+	}
+	headerOffset := event.Field("OuterHeaderOffset")
+	a.Block(func(bpf.Label) {
+		word := bpf.Declare[ttlWord](a.Builder)
+		store := func(offset int, source bpf.Memory) {
+			a.Run(asm.FnSkbStoreBytes, bpf.Context(), headerOffset.Plus(offset), source.Address(), bpf.Constant(source.Size()), bpf.Constant(unix.BPF_F_RECOMPUTE_CSUM))
+		}
+		a.IfElse(event.Field("OuterVersion").Is(4), func() {
+			p.read(word, headerOffset.Plus(ttlOffset))
+			// This is equation 3 of RFC 1624.
+			allBits := bpf.Constant(math.MaxUint16)
+			sum := a.Save(word.Field("Checksum").BigEndian().Xor(allBits).Add(word.Field("Lifetime").ShiftLeft(8).Xor(allBits)).Add(lifetime.Mask(math.MaxUint8).ShiftLeft(8)))
+			for range 2 {
+				a.Set(sum, sum.Mask(math.MaxUint16).Add(sum.ShiftRight(16)))
+			}
+			a.Set(word.Field("Lifetime"), lifetime)
+			a.SetBigEndian(word.Field("Checksum"), sum.Xor(allBits))
+			store(ttlOffset, word)
+		}, func() {
+			a.Set(word.Field("Lifetime"), lifetime)
+			store(hopLimitOffset, word.Field("Lifetime"))
+		})
+	})
+}
+
+// hashPacket returns the compactKey.PacketHash of event. Fingerprints alone would collide on a busy gateway.
+func (a assembler) hashPacket(event bpf.Memory) bpf.Memory {
+	state := a.Save(getScope(event).ShiftLeft(32).Or(event.Field("Fingerprint")))
+	a.mixWord(state, bpf.Constant(0))
+	a.mixBytes(state, event.Field("Source"))
+	a.mixBytes(state, event.Field("Destination"))
+	return state
+}
+
+func (a assembler) makeCompactKey(switchHash, packetHash bpf.Operand) bpf.Memory {
+	key := bpf.Declare[compactKey](a.Builder)
+	a.Set(key.Field("SwitchHash"), switchHash)
+	a.Set(key.Field("PacketHash"), packetHash)
+	return key
+}
+
+// reserveCompactKey reserves key for the visit of event, or jumps to refused if an earlier packet has it or the table is full.
+// The reservation covers the packet's time in a qdisc, and confirmCompactMark shortens it.
+func (a assembler) reserveCompactKey(event, key bpf.Memory, refused bpf.Label) {
+	a.Block(func(reserved bpf.Label) {
+		use := bpf.Declare[compactKeyUse](a.Builder)
+		a.Set(use.Field("ExpiryTime"), event.Field("Time").Add(bpf.Constant(QueueTimeout+mark.CompactKeyLifetime)))
+		a.Copy(use.Field("Mark"), event.Field("Mark"))
+		a.JumpIf(reserved, a.Call(asm.FnMapUpdateElem, bpf.Map(a.tables.compactKeys), key.Address(), use.Address(), bpf.Constant(uint64(ebpf.UpdateNoExist))).Is(0))
+		a.Jump(refused)
+	})
+}
+
+// sendCompactMark gives the compact mark to the tunnel packet of event, which p has parsed and which has the slot found, if
+// that is possible. It ends the program for a buffer that must be split first.
+func (a assembler) sendCompactMark(p *parser, event, found bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		a.JumpIf(end, event.Field("OrdinaryLifetime").Is(0), bpf.Not(event.Field("OuterLifetime").IsAbove(bpf.Constant(maxRouterCount))), mayArriveAsCompact(event))
+		switchHash := bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), end).Field("SwitchHash")
+		a.If(isOffloaded(event), func() { a.splitBuffer(event, end) })
+		a.setFingerprint(p, event)
+		a.JumpIf(end, event.Field("Fingerprint").Is(0))
+		a.Block(func(bpf.Label) {
+			a.reserveCompactKey(event, a.makeCompactKey(switchHash, a.hashPacket(event)), end)
+		})
+		a.setOuterLifetime(p, event, bpf.Constant(mark.CompactTTL))
+		a.JumpIf(end, found.Field("PortPacketHash").Is(0))
+		a.reserveCompactKey(event, a.makeCompactKey(bpf.Constant(anySwitch), found.Field("PortPacketHash")), end)
+	})
+}
+
+// requireNewFingerprint jumps to repeated if a packet from a port with the Fingerprint of event has lately left with a compact
+// mark. This one would probably have to leave without.
+func (a assembler) requireNewFingerprint(event bpf.Memory, repeated bpf.Label) {
+	a.Block(func(isNew bpf.Label) {
+		bpf.Lookup[compactKeyUse](a.Builder, a.tables.compactKeys, a.makeCompactKey(bpf.Constant(anySwitch), a.hashPacket(event)), isNew)
+		a.Jump(repeated)
+	})
+}
+
+// confirmCompactMark sets the HasCompactMark of event, a marked packet on its way to a driver, if sendCompactMark has marked it.
+func (a assembler) confirmCompactMark(event bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		a.JumpIf(end, event.Field("OuterLifetime").IsNot(mark.CompactTTL))
+		switchHash := bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), end).Field("SwitchHash")
+		use := bpf.Lookup[compactKeyUse](a.Builder, a.tables.compactKeys, a.makeCompactKey(switchHash, a.hashPacket(event)), end)
+		for _, offset := range []int{0, 8} {
+			a.JumpIf(end, bpf.As[uint64](use.Field("Mark"), offset).DiffersFrom(bpf.As[uint64](event.Field("Mark"), offset)))
+		}
+		a.Set(use.Field("ExpiryTime"), event.Field("Time").Add(bpf.Constant(mark.CompactKeyLifetime)))
+		a.Set(event.Field("HasCompactMark"), bpf.Constant(1))
+	})
+}
+
+// hasCompactLifetime reports whether the arriving tunnel packet of event has a compact mark.
+func hasCompactLifetime(event bpf.Memory) bpf.Condition {
+	return bpf.All(isCompactLifetime(event.Field("OuterLifetime")), event.Field("OrdinaryLifetime").IsNot(0))
+}
+
+// followCompactArrival reports the packet of event, which p has parsed and which has a compact mark, and opens its slot.
+func (a assembler) followCompactArrival(p *parser, event bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		a.Block(func(unfollowed bpf.Label) {
+			a.Block(func(bpf.Label) {
+				nextTime, now := bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), unfollowed).Field("NextCompactTime"), event.Field("Time")
+				// The TTL is part of the tunnel metadata. If it differed, receive offload would let later segments overtake this one.
+				a.setOuterLifetime(p, event, event.Field("OuterLifetime").Add(event.Field("OrdinaryLifetime")).Plus(-mark.CompactTTL))
+				// Receive offload may have joined consecutive marked segments, which one slot cannot follow.
+				a.JumpIf(unfollowed, nextTime.IsAbove(now.Add(bpf.Constant(compactArrivalBurst))), event.Field("Fingerprint").Is(0), isOffloaded(event))
+				a.If(nextTime.IsBelow(now), func() { a.Set(nextTime, now) })
+				a.Set(nextTime, nextTime.Add(bpf.Constant(compactArrivalInterval)))
+			})
+			visit := bpf.As[encodedMark](event.Field("Mark"), 0)
+			a.Clear(event.Field("Mark"))
+			a.Set(visit.Field("Flags"), bpf.Constant(compactVisitFlags))
+			a.Set(visit.Field("HopIndex"), bpf.Constant(mark.MaxHopIndex))
+			a.Block(func(bpf.Label) {
+				a.Set(visit.Field("Checksum"), a.FetchAndAdd(a.getGlobal("CompactVisitCount"), bpf.Constant(1)))
+				opened := a.findFreeSlot(event, unfollowed)
+				a.openSlot(event, opened)
+				a.addPendingSegment(event, opened)
+			})
+			a.Set(event.Field("HasCompactMark"), bpf.Constant(1))
+			a.startFlowCounter(event)
+			a.countFlow(event)
+			a.reportEvent(event, Arrived)
+			a.Jump(end)
+		})
+		a.countFlow(event)
+		a.AddAtomically(a.getGlobal("UnfollowedCompactCount"), bpf.Constant(1))
+	})
+}
+
+// countUnseenCompactMark counts a packet from a tunnel interface whose outer header still has a compact mark, as it does if it
+// came by an interface that is no Underlay. optionsSize is that of its Geneve options. The removed headers precede the packet.
+func (a assembler) countUnseenCompactMark(optionsSize bpf.Value) {
+	type outerHeaders struct {
+		IPv6 ipv6Header
+		UDP  transportHeader
+	}
+	a.Block(func(end bpf.Label) {
+		headers := bpf.Declare[outerHeaders](a.Builder)
+		a.Run(asm.FnProbeReadKernel, headers.Address(), bpf.Constant(headers.Size()),
+			readKernel[uint64](a, bpf.Context(), a.kernel.data).Subtract(optionsSize).Plus(-tunnelHeaderSize-headers.Size()))
+		ipv4, ipv6 := bpf.As[ipv4Header](headers, ipv6HeaderSize-ipv4HeaderSize), headers.Field("IPv6")
+		isMarked := func(header bpf.Memory) bpf.Condition {
+			return bpf.All(isCompactLifetime(header.Field("Lifetime")), header.Field("Protocol").Is(unix.IPPROTO_UDP))
+		}
+		a.JumpIf(end, bpf.Not(bpf.Any(bpf.All(isMarked(ipv4), ipv4.Field("VersionAndSize").Is(plainIPv4)),
+			bpf.All(isMarked(ipv6), ipv6.Field("VersionAndClass").BigEndian().ShiftRight(12).Is(6)))))
+		a.JumpIf(end, getTunnelPort(a.getGlobals(), headers.Field("UDP").Field("DestinationPort").BigEndian()).Field("OrdinaryLifetime").Is(0))
+		a.AddAtomically(a.getGlobal("UnfollowedCompactCount"), bpf.Constant(1))
+	})
+}
+
+// CountUnfollowedCompactMarks returns the number of times that a packet with a compact mark has had no event Arrived: from an
+// address that is no peer, beyond its peer's rate, without a free slot, or by an interface that is no Underlay.
+func (h *Hooks) CountUnfollowedCompactMarks() uint64 {
+	return atomic.LoadUint64(&h.tables.shared.UnfollowedCompactCount)
+}
+
+// DeleteExpiredCompactKeys lets packets take the compact mark again whose equals had it mark.CompactKeyLifetime before now, which
+// is on CLOCK_MONOTONIC. It is not safe for concurrent use with itself.
+func (h *Hooks) DeleteExpiredCompactKeys(now time.Duration) error {
+	const batchSize = 1 << 10
+	var cursor ebpf.MapBatchCursor
+	keys, uses := make([]compactKey, batchSize), make([]compactKeyUse, batchSize)
+	for {
+		count, readError := h.tables.compactKeys.BatchLookup(&cursor, keys, uses, nil)
+		for index, use := range uses[:count] {
+			if time.Duration(use.ExpiryTime) > now {
+				continue
+			}
+			if err := h.tables.compactKeys.Delete(&keys[index]); err != nil {
+				return fmt.Errorf("delete the key of a compact mark: %w", err)
+			}
+		}
+		if errors.Is(readError, ebpf.ErrKeyNotExist) {
+			return nil
+		} else if readError != nil {
+			return fmt.Errorf("read the keys of compact marks: %w", readError)
+		}
+	}
+}

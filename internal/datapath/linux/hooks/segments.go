@@ -1,0 +1,202 @@
+package hooks
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
+
+	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
+)
+
+// The mark of a TCP buffer belongs to one segment, whose sequence number is in the slot. No helper segments a buffer. The
+// egress program of the Underlay therefore redirects it to a Splitter, below which a SplitterOutput redirects each segment
+// back. That is synchronous, so no packet overtakes another.
+
+const (
+	// Receive offload joins the segments of at most maxBufferSize bytes that arrive within maxMergeDelay. A buffer has one slot, so two
+	// marks of a flow must be further apart.
+	maxBufferSize, maxMergeDelay = 1 << 16, 10 * time.Millisecond
+	// pendingTimeout bounds the time from the Underlay to the ingress program of a tunnel interface.
+	pendingTimeout = time.Second
+	// maxPendingCount bounds the marked segments that one CPU has between those.
+	maxPendingCount = 16
+	// tcpLastSegmentFlags are FIN and PSH, which only the last segment of a buffer has.
+	tcpLastSegmentFlags = 0x01 | 0x08
+)
+
+// pendingSegment is a marked segment that the receive offload of a tunnel interface may append to a buffer without its slot.
+type pendingSegment struct {
+	Tuple
+	// SocketMark is 0 in an unused entry. The segment has had no event while its slot has ExpiryTime.
+	SocketMark, ExpiryTime uint64
+}
+
+// segmentState is the state of one CPU.
+type segmentState struct {
+	// UnderlayIndex is the interface whose buffer is in the Splitter.
+	UnderlayIndex uint64
+	// PendingCount counts the additions to Pending since that was empty.
+	PendingCount uint64
+	Pending      [maxPendingCount]pendingSegment
+}
+
+// SetSplitter lets TCP buffers take marks, and splits them in the Splitter with index. With 0 they take none. A program may use
+// the previous one until WaitForPrograms returns.
+func (h *Hooks) SetSplitter(index int) {
+	atomic.StoreUint64(&h.tables.shared.SplitterIndex, uint64(index))
+}
+
+// DescribeMarkedSegment returns the Size and the TCPFlags of the packet of e, or of the marked segment of a TCP buffer.
+func (e *Event) DescribeMarkedSegment() (size uint16, tcpFlags uint8) {
+	switch {
+	case e.BufferPayloadSize == 0:
+		return e.Size, e.TCPFlags
+	case e.LaterSegmentCount > 0:
+		return e.Size, e.TCPFlags &^ tcpLastSegmentFlags
+	}
+	return e.HeaderSize + uint16(e.BufferPayloadSize-(e.SegmentCount-1)*uint32(e.Size-e.HeaderSize)), e.TCPFlags
+}
+
+func isTCPBuffer(event bpf.Memory) bpf.Condition { return event.Field("BufferPayloadSize").IsNot(0) }
+
+// isSplittable reports whether the packet of event is a buffer of which one segment can take a mark.
+func (a assembler) isSplittable(event bpf.Memory) bpf.Condition {
+	return bpf.All(isTCPBuffer(event), a.getGlobal("SplitterIndex").IsNot(0))
+}
+
+func getSegmentPayloadSize(event bpf.Memory) bpf.Value {
+	return event.Field("Size").Subtract(event.Field("HeaderSize"))
+}
+
+// getSequenceDistance returns how far the Sequence of later is after that of earlier.
+func getSequenceDistance(earlier, later bpf.Memory) bpf.Value {
+	return later.Field("Sequence").BigEndian().Subtract(earlier.Field("Sequence").BigEndian()).Mask(math.MaxUint32)
+}
+
+// drawSegment makes event, if it is a TCP buffer from a port, describe a random segment that the sampler chosen matches.
+func (a assembler) drawSegment(event, chosen bpf.Memory) {
+	a.If(isTCPBuffer(event), func() {
+		// The last segment may be smaller than the filter allows.
+		candidateCount := a.Save(event.Field("SegmentCount"))
+		a.If(chosen.Field("MinSize").IsAbove(event.Field("HeaderSize")), func() { a.Set(candidateCount, candidateCount.Plus(-1)) })
+		index := a.Save(a.Call(asm.FnGetPrandomU32).Mask(math.MaxUint32).Modulo(candidateCount))
+		offset := index.Multiply(getSegmentPayloadSize(event))
+		a.SetBigEndian(event.Field("Sequence"), event.Field("Sequence").BigEndian().Add(offset))
+		a.Set(event.Field("Fingerprint"), event.Field("Fingerprint").Add(offset))
+		a.Set(event.Field("LaterSegmentCount"), event.Field("SegmentCount").Subtract(index).Plus(-1))
+	})
+}
+
+// requireDistanceFromMark jumps to tooClose if a receiver could join a segment of event, a buffer from a port, with the last marked
+// packet of its flow.
+func (a assembler) requireDistanceFromMark(event bpf.Memory, tooClose bpf.Label) {
+	a.Block(func(end bpf.Label) {
+		a.JumpIf(end, bpf.Not(isTCPBuffer(event)))
+		counter := a.findFlowCounter(event, end)
+		a.JumpIf(tooClose, bpf.All(event.Field("Time").IsBelow(counter.Field("MarkTime").Add(bpf.Constant(maxMergeDelay))),
+			getSequenceDistance(counter.Field("MarkedPacket"), event).IsBelow(bpf.Constant(maxBufferSize))))
+	})
+}
+
+// noteMarkedPacket stores event, a marked packet from a port, for requireDistanceFromMark.
+func (a assembler) noteMarkedPacket(event bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		counter := a.findFlowCounter(event, end)
+		a.Set(counter.Field("MarkTime"), event.Field("Time"))
+		a.Copy(counter.Field("MarkedPacket"), event.Field("packetIdentity"))
+	})
+}
+
+// selectSegment makes event describe the segment of the slot found, if it is a TCP buffer that has that segment.
+func (a assembler) selectSegment(event, found bpf.Memory) {
+	a.If(getSequenceDistance(event, found).IsBelow(event.Field("BufferPayloadSize")), func() {
+		a.Set(event.Field("LaterSegmentCount"), event.Field("SegmentCount").Plus(-1).Subtract(getSequenceDistance(event, found).Divide(getSegmentPayloadSize(event))))
+		a.Set(event.Field("Sequence"), found.Field("Sequence"))
+	})
+}
+
+func (a assembler) findSegmentState(missing bpf.Label) bpf.Memory {
+	return bpf.LookupNumber[segmentState](a.Builder, a.tables.segmentStates, bpf.Constant(0), missing)
+}
+
+// splitBuffer ends the egress program of the Underlay, which then runs again for each segment of event. It jumps to refused if
+// that buffer cannot be split.
+func (a assembler) splitBuffer(event bpf.Memory, refused bpf.Label) {
+	splitterIndex := a.Save(a.getGlobal("SplitterIndex"))
+	a.JumpIf(refused, bpf.Not(isTCPBuffer(event)), splitterIndex.Is(0))
+	a.Set(a.findSegmentState(refused).Field("UnderlayIndex"), bpf.SocketBuffer("InterfaceIndex"))
+	a.ReturnValue(a.Call(asm.FnRedirect, splitterIndex, bpf.Constant(0)))
+}
+
+// buildSplitterOutput is the program of a SplitterOutput. It discards what the host itself sends there.
+func (a assembler) buildSplitterOutput() {
+	a.Block(func(foreign bpf.Label) {
+		// UseTCIndex may have changed since splitBuffer.
+		a.JumpIf(foreign, bpf.All(bpf.Not(a.isFollowed(bpf.SocketBuffer("Mark").Value)), bpf.SocketBuffer("TCIndex").Mask(tcIndexPrefix).Is(0)))
+		// A buffer that is still whole would come here again.
+		a.If(bpf.SocketBuffer("SegmentationSize").IsNot(0), a.clearSocketMark)
+		a.ReturnValue(a.Call(asm.FnRedirect, a.findSegmentState(foreign).Field("UnderlayIndex"), bpf.Constant(0)))
+	})
+	a.Return(bpf.Discard)
+}
+
+// addPendingSegment stores event, a compact arrival with the slot opened, for restoreSlot.
+func (a assembler) addPendingSegment(event, opened bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		a.JumpIf(end, event.Field("Protocol").IsNot(unix.IPPROTO_TCP), getSegmentPayloadSize(event).Is(0))
+		state := a.findSegmentState(end)
+		count := state.Field("PendingCount")
+		pending := state.Field("Pending").Element(count)
+		a.Copy(pending.Field("Tuple"), event.Field("Tuple"))
+		a.Set(pending.Field("SocketMark"), event.Field("SocketMark"))
+		a.Set(pending.Field("ExpiryTime"), opened.Field("ExpiryTime"))
+		a.Set(count, count.Plus(1))
+	})
+}
+
+// restoreSlot gives a buffer from a tunnel interface the slot of its marked segment. Receive offload keeps only that of the
+// first segment. A second marked segment has no further event.
+func (a assembler) restoreSlot() {
+	a.Block(func(done bpf.Label) {
+		state := a.findSegmentState(done)
+		a.JumpIf(done, state.Field("PendingCount").Is(0))
+		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
+		p.parseFrame(event)
+		a.JumpIf(done, event.Field("Protocol").IsNot(unix.IPPROTO_TCP))
+		p.countSegments(event, bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"), func(bpf.Memory) {})
+		a.setTime(event)
+		// The count is set again for an entry that remains. A variable would make the verifier follow each of its values.
+		previousCount := a.Save(state.Field("PendingCount"))
+		a.Clear(state.Field("PendingCount"))
+		a.Repeat(maxPendingCount, func(index bpf.Value, _ bpf.Label) {
+			pending := bpf.At[pendingSegment](a.Save(state.Field("Pending").Element(index).Address()), 0)
+			socketMark := pending.Field("SocketMark")
+			a.Block(func(next bpf.Label) {
+				a.JumpIf(next, socketMark.Is(0))
+				a.Block(func(finished bpf.Label) {
+					found := bpf.LookupNumber[slot](a.Builder, a.tables.slots, socketMark.ShiftRight(a.getSocketMarkShift()), finished)
+					expiryTime := pending.Field("ExpiryTime")
+					a.JumpIf(finished, found.Field("ExpiryTime").DiffersFrom(expiryTime), event.Field("Time").Add(bpf.Constant(SilenceTimeout-pendingTimeout)).IsAbove(expiryTime),
+						a.getSocketMark().Mask(a.socketMarkMask).Equals(socketMark))
+					a.If(bpf.Any(hasOtherTuple(event, pending), bpf.Not(getSequenceDistance(event, found).IsBelow(event.Field("BufferPayloadSize")))), func() {
+						a.Set(state.Field("PendingCount"), previousCount)
+						a.Jump(next)
+					})
+					a.If(bpf.Not(a.isFollowed(a.getSocketMark())), func() { a.setSocketMark(socketMark.Value) })
+				})
+				a.Clear(socketMark)
+			})
+		})
+	})
+}
+
+func hasOtherTuple(left, right bpf.Memory) bpf.Condition {
+	difference, rightWords := bpf.Constant(0), right.Field("Tuple").ListWords()
+	for index, word := range left.Field("Tuple").ListWords() {
+		difference = difference.Or(word.Xor(rightWords[index]))
+	}
+	return difference.IsNot(0)
+}
