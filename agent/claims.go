@@ -208,8 +208,8 @@ func (a *Agent) addClaimant(held *heldVisit, c *claim) bool {
 // logHeldRecord copies record into the trace of user. isReplay is set if the event was in the past.
 func (a *Agent) logHeldRecord(user claimant, record *heldRecord, isReplay bool) {
 	t, logged := user.claim.trace, record.event.Value()
-	if logged.isDelivery() && record.packet.FragmentOffset == 0 && a.config.ReportsDeliveriesFirst {
-		a.followCompactDelivery(t, logged.peer, &record.packet, isReplay)
+	if a.isFollowed(&logged, &record.packet) {
+		a.followHeldDelivery(t, logged.peer, record, isReplay)
 	}
 	a.appendRecord(newVisit(t, mark.Mark{Tag: t.tag, PacketID: user.visitNumber, HopIndex: user.claim.hopIndex}), logged, record.counted, &record.packet)
 	t.outline.replaceVisitNumber(user.visitNumber, user.claim.packetID)

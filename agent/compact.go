@@ -126,6 +126,12 @@ func (a *Agent) holdRecord(held *heldVisit, logged event, counted flowCount, pac
 	} else if a.config.Offload == nil {
 		record.counted = flowCount{}
 	}
+	if a.isFollowed(&logged, packet) {
+		record.request = a.describeRequest(a.findConnection(logged.peer, packet), logged.peer, packet)
+	}
+	if c := record.request.connection; c != nil {
+		c.watchCount++
+	}
 	for _, claimant := range held.claimants {
 		a.logHeldRecord(claimant, &record, false)
 	}
@@ -133,6 +139,11 @@ func (a *Agent) holdRecord(held *heldVisit, logged event, counted flowCount, pac
 		record.packet.Time = a.now()
 	}
 	held.records = append(held.records, record)
+}
+
+// isFollowed reports whether the agent watches for the replies to packet, a marked one with the event logged.
+func (a *Agent) isFollowed(logged *event, packet *Packet) bool {
+	return a.config.ReportsDeliveriesFirst && logged.isDelivery() && packet.FragmentOffset == 0
 }
 
 // declareUnknownCompactOutcome is DeclareUnknownOutcome for held, which is nil if the visit is no longer held.

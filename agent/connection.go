@@ -24,7 +24,7 @@ type connection struct {
 	requestPosition, replyPosition slotReference[connection]
 	replySelector                  flow.Selector
 	echoIdentifier                 uint16
-	watchCount                     int // Guarded by the agent's mutex.
+	watchCount                     int // Held visits count too. It is guarded by the agent's mutex.
 
 	// activeTime is that of the latest request, or of a later reply if no pause since has exceeded maxIdleDuration.
 	requestTime, activeTime atomic.Int64

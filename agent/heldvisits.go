@@ -72,11 +72,12 @@ type heldVisit struct {
 	unknownOutcome *unknownOutcome
 }
 
-// heldRecord has the arguments of appendRecord. It keeps the flow counter of counted alive.
+// heldRecord has the arguments of appendRecord. It keeps the flow counter of counted and the connection of request alive.
 type heldRecord struct {
 	event   unique.Handle[event]
 	counted flowCount
 	packet  Packet
+	request requestState
 }
 
 // unknownOutcome is the period of a call of DeclareUnknownOutcome.
@@ -179,6 +180,9 @@ func (a *Agent) removeHeldVisit(removed *heldVisit) {
 	for index := range removed.records {
 		if counter := removed.records[index].counted.counter; counter != nil {
 			a.releaseFlowCounter(counter)
+		}
+		if c := removed.records[index].request.connection; c != nil {
+			a.releaseConnection(c)
 		}
 	}
 }

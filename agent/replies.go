@@ -85,21 +85,43 @@ func (a *Agent) followDelivery(t *trace, portName string, packet *Packet) {
 	defer a.unlock()
 	c := a.noteRequest(portName, packet)
 	if a.awaitsReplies(t, portName, packet) {
-		a.watchConnection(t.findOrAddDeliveryPort(portName), c, packet)
+		a.watchConnection(t.findOrAddDeliveryPort(portName), a.describeRequest(c, portName, packet))
 	}
 }
 
-// followCompactDelivery is followDelivery for a packet that has been counted as a request. isReplay is set if it left in the
-// past, so that its replies may have passed unseen.
-func (a *Agent) followCompactDelivery(t *trace, portName string, packet *Packet, isReplay bool) {
-	if !a.awaitsReplies(t, portName, packet) {
+// requestState is a marked request at the time of its delivery.
+type requestState struct {
+	// connection is nil if the table was full.
+	connection             *connection
+	generation, pauseCount uint32
+	time                   time.Duration
+	// earlierCount is the requests of the connection before this one.
+	earlierCount uint64
+}
+
+// describeRequest returns the state of a marked packet that leaves for portName now. c is its connection, or nil if it has none
+// yet. The caller must add a user to the result's connection.
+func (a *Agent) describeRequest(c *connection, portName string, packet *Packet) requestState {
+	if c == nil {
+		c = a.addConnection(portName, packet)
+	}
+	if c == nil {
+		return requestState{}
+	}
+	return requestState{c, c.generation.Load(), c.pauseCount.Load(), a.now(), c.countRequests() - packet.getSegmentCount()}
+}
+
+// followHeldDelivery is followDelivery for a packet with the compact mark. If it left in the past, its replies may have passed
+// the open sampler.
+func (a *Agent) followHeldDelivery(t *trace, portName string, record *heldRecord, isReplay bool) {
+	if !a.awaitsReplies(t, portName, &record.packet) {
 		return
 	}
-	port := t.findOrAddDeliveryPort(portName)
-	a.watchConnection(port, a.findConnection(portName, packet), packet)
-	if isReplay {
-		port.replyPorts = ^uint64(0)
+	port, c := t.findOrAddDeliveryPort(portName), record.request.connection
+	if s := port.sampler; isReplay && s != nil && c != nil && c.replyPorts.Load()&getPortBit(s.port) != 0 {
+		s.follower.hasMissedReplies = true
 	}
+	a.watchConnection(port, record.request)
 }
 
 // awaitsReplies reports whether t follows the replies to packet, which leaves for portName.
@@ -111,12 +133,9 @@ func (a *Agent) awaitsReplies(t *trace, portName string, packet *Packet) bool {
 	return !isReply && !t.ignoresReplies && !t.removed.Load() && !a.closed
 }
 
-// watchConnection watches c, the connection of the marked packet that leaves for port. If c is nil, it adds one.
-func (a *Agent) watchConnection(port *deliveryPort, c *connection, packet *Packet) {
-	if c == nil {
-		c = a.addConnection(port.name, packet)
-	}
-	now := a.now()
+// watchConnection watches the connection of request, which has left for port.
+func (a *Agent) watchConnection(port *deliveryPort, request requestState) {
+	c, now := request.connection, a.now()
 	port.deliveryCount++
 	if c == nil {
 		port.replyPorts = ^uint64(0)
@@ -129,10 +148,10 @@ func (a *Agent) watchConnection(port *deliveryPort, c *connection, packet *Packe
 			// A flow of one connection has given up its earlier tuple.
 			return index <= len(port.watches)-maxWatchCount || port.sampler != nil && port.sampler.selector.IsExact() && w.connection.replySelector != c.replySelector
 		})
-		index, port.watches = len(port.watches), append(port.watches, &watch{connection: c, initialRequestCount: c.countRequests() - packet.getSegmentCount()})
+		index, port.watches = len(port.watches), append(port.watches, &watch{connection: c, initialRequestCount: request.earlierCount})
 	}
 	w := port.watches[index]
-	w.generation, w.pauseCount, w.markTime = c.generation.Load(), c.pauseCount.Load(), now
+	w.generation, w.pauseCount, w.markTime = request.generation, request.pauseCount, request.time
 	w.markedRequestCount++
 	if s := port.sampler; s != nil {
 		a.attachWatch(s, w, w.initialRequestCount)
