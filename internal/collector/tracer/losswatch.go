@@ -176,7 +176,7 @@ func (t *Tracer) requestRound() {
 		if s.status.GetHasDelivered() || t.hasOrigin(func(o *origin) bool { return o.session == s && o.hasMatched }) {
 			minTime = max(minTime, t.loss.pollTime)
 		}
-		if (s.isOnPath || s.isCountingStandby) && s.status.GetState() == pb.ArmState_armed && minTime != unset && !s.mayHaveWatermark(minTime) {
+		if (s.needsWatermarks() || s.isCountingStandby) && s.status.GetState() == pb.ArmState_armed && minTime != unset && !s.mayHaveWatermark(minTime) {
 			s.requestWatermark(t.now, minTime, false)
 		}
 	}

@@ -37,7 +37,7 @@ func (t *Tracer) isStopUnconfirmed() bool {
 // requestPremises asks for the reports that the latest review lacks.
 func (t *Tracer) requestPremises() {
 	for _, premise := range t.review.pending {
-		if s := t.openSession(premise.switchID); premise.dueTime != unset && (s.isOnPath || premise.dueTime > t.review.hintDueTime) {
+		if s := t.openSession(premise.switchID); premise.dueTime != unset && (s.needsWatermarks() || premise.dueTime > t.review.hintDueTime) {
 			t.requestProof(s, premise.dueTime)
 		}
 	}
@@ -76,7 +76,7 @@ func (t *Tracer) awaitsLateArrivals(s *session) bool {
 func (t *Tracer) requestProof(s *session, dueTime time.Duration) {
 	// Earlier premises of s are still proven if the verdict is due before dueTime.
 	dueTime = min(dueTime, t.computeLastRequestTime(s))
-	if !s.isOnPath || s.status.GetState() != pb.ArmState_armed {
+	if !s.needsWatermarks() || s.status.GetState() != pb.ArmState_armed {
 		s.requestStatus(dueTime + timing.driftMargin)
 		s.needs.isAwaited = s.needs.isAwaited || (dueTime < t.now && !s.hasAnswered(dueTime))
 	} else if !s.hasWatermark(dueTime) {

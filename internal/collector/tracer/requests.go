@@ -23,6 +23,7 @@ type subscription struct {
 	counterCount      int
 	queryCount        int
 	claimRevision     int
+	ringScopeCount    int
 	reportsDepartures bool
 	hasProbeCheck     bool
 	recordLimit       uint32
@@ -32,7 +33,8 @@ type subscription struct {
 func (t *Tracer) getDesiredSubscription(s *session) subscription {
 	desired := subscription{
 		flushInterval: timing.slowFlushInterval, leaseEnd: t.computeAttachmentEnd(), counterCount: len(s.counters) + s.replyCounterCount,
-		reportsDepartures: s.departureTime != unset, recordLimit: t.admission.recordLimit, release: s.release,
+		ringScopeCount:    len(s.ringScopes),
+		reportsDepartures: s.departureTime != unset || t.standbyRings.isNeeded, recordLimit: t.admission.recordLimit, release: s.release,
 		hasProbeCheck: t.findUncountedOrigin(s) != nil, queryCount: s.epoch.CountAskedQueries(), claimRevision: s.epoch.GetClaimRevision(),
 	}
 	switch {
@@ -177,7 +179,7 @@ func (t *Tracer) buildSubscribe(s *session) *pb.Subscribe {
 		IsBatch: t.plan.GetIsBatch(),
 	}
 	if t.phase != attaching {
-		request.FingerprintQueries = s.epoch.ListOpenQueries()
+		request.FingerprintQueries, request.FingerprintScopes = s.epoch.ListOpenQueries(), s.ringScopes
 	}
 	if s.epoch != nil {
 		if request.Claims = s.epoch.ListOpenClaims(); len(request.Claims) > 0 {

@@ -27,6 +27,8 @@ type session struct {
 	// isCountingStandby is set if it counts because it may have taken over the address of another switch.
 	isCountingStandby bool
 	replyCounterCount int
+	// ringScopes are the flows whose fingerprints it keeps as a standby.
+	ringScopes []*pb.NetworkFlow
 
 	// status is the latest one, received at statusTime; epoch is its epoch in the log.
 	status      *pb.HopStatus
@@ -111,6 +113,9 @@ func newSession(switchID string, now time.Duration) *session {
 		fetches:          fetchState{time: unset, oldestTime: unset, reorderEnd: unset, missingSince: unset},
 	}
 }
+
+// needsWatermarks reports whether the switch has more to report than a status says: records, or answers about fingerprints.
+func (s *session) needsWatermarks() bool { return s.isOnPath || len(s.epoch.ListOpenQueries()) > 0 }
 
 // requestStatus asks for the reply to a request that is sent at or after dueTime.
 func (s *session) requestStatus(dueTime time.Duration) {

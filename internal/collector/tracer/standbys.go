@@ -28,6 +28,9 @@ func (t *Tracer) countStandbys() {
 // countLinkStandbys is countStandbys for one link.
 func (t *Tracer) countLinkStandbys(sender *session, receiverID string) {
 	for _, standby := range t.listStandbys(sender, receiverID) {
+		if standby.keepsStandbyRing() {
+			continue
+		}
 		standby.isCountingStandby = true
 		t.countNewFlows(sender, standby, sender.listDepartures(t.now, receiverID), maxCounterCount/2)
 	}
@@ -37,6 +40,9 @@ func (t *Tracer) countLinkStandbys(sender *session, receiverID string) {
 func (t *Tracer) awaitsStandbyCounters(link *silentLink) bool {
 	endTime := t.computeFirstProofTime(link) + timing.answerTimeout
 	if t.now >= endTime || !slices.ContainsFunc(t.listStandbys(link.sender, link.receiver.switchID), func(standby *session) bool {
+		if standby.keepsStandbyRing() {
+			return !standby.hasAnswered(standby.subscribeTime) || standby.status.GetPendingRingCount() > 0
+		}
 		return standby.status.GetCounterError() == "" && (len(standby.counters) == 0 || standby.hasPendingCounter())
 	}) {
 		return false

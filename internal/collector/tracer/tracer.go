@@ -123,15 +123,16 @@ type Tracer struct {
 
 	preparation preparation
 
-	spread     spread
-	loss       lossWatch
-	compact    compactLinks
-	review     review
-	ending     ending
-	attachment attachment
-	admission  admission
-	budget     markBudget
-	refusals   refusals
+	spread       spread
+	loss         lossWatch
+	compact      compactLinks
+	standbyRings standbyRings
+	review       review
+	ending       ending
+	attachment   attachment
+	admission    admission
+	budget       markBudget
+	refusals     refusals
 
 	ownerLookup ownerLookup
 
@@ -147,7 +148,8 @@ func New(now time.Duration, config Config) *Tracer {
 		config: config, plan: config.Plan, now: now, deadline: config.SubmitTime + duration, actions: Actions{WakeTime: now},
 		writeTime: unset, nextLookupTime: now, watchedUntil: unset, probePauseTime: unset, sessionsByID: map[string]*session{},
 		loss: lossWatch{signTime: unset, roundTime: unset, riseTime: unset, pollTime: unset, undeliveredSince: unset}, review: review{time: unset},
-		admission: newAdmission(config.Plan.GetPacketCap(), config.RecordLimit),
+		standbyRings: newStandbyRings(config.Plan),
+		admission:    newAdmission(config.Plan.GetPacketCap(), config.RecordLimit),
 	}
 	t.ending = ending{dueTime: t.deadline - min(timing.commitMargin, duration/10), closeTime: unset, stopTime: unset, drainTime: unset}
 	t.attachment = attachment{startTime: unset, writeTime: unset, leasedStartTime: t.deadline}
@@ -240,6 +242,7 @@ func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.Hop
 	t.endLocalFailure(s)
 	s.acceptStatus(t.now, status, t.log.FindEpoch(switchID, status.GetEpoch()))
 	t.followStatus(s, status)
+	t.watchStandbys(s, status)
 	return nil
 }
 

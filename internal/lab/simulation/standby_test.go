@@ -139,3 +139,12 @@ func TestLossyLinkToASwitchWithAStandbyIsNamed(t *testing.T) {
 		}
 	}
 }
+
+// The loss is over before a counter that it starts could be live.
+func TestBriefLossOnALinkToASwitchWithAStandbyIsNamed(t *testing.T) {
+	result, _ := runScript(t, "settings seed=1 arm_ahead\nflow packets_per_second=50\n stage switch_ids=a\n stage switch_ids=r1 standby_id=r2\n stage switch_ids=b\n"+
+		forwardTraceLine+formatLinkFault("drop", "start=10s end=10.25s"))
+	if sites := result.GetDirections()[0].GetLossSites(); len(sites) != 1 || sites[0].GetSwitchId() != "r1" {
+		t.Errorf("the sites are %v and the reason is %s, expected the link to r1", sites, result.GetReason())
+	}
+}

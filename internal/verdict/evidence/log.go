@@ -71,6 +71,8 @@ type Log struct {
 	Owners      Owners
 	// ListedSwitchIDs are the switches that the inventory has for the flow, other than its first hops.
 	ListedSwitchIDs []string
+	// WatchedStandbyIDs are the standbys that have been asked to keep the fingerprints of the flow.
+	WatchedStandbyIDs []string
 	// ReplyCounters are added, and given their statuses, by the caller.
 	ReplyCounters []ReplyCounter
 

@@ -41,8 +41,9 @@ func (s *summarizer) doubtMarksBeforeStandbyCounters(link *suspectLink) {
 		if standby.GetFailoverGroupMask()&groupMask == 0 || standbyID == link.senderID || standbyID == link.receiverID {
 			continue
 		}
-		if s.hasSentMarks(link.senderID, standbyID) {
-			s.checkParallelBranch(link, standbyID)
+		keepsRing := slices.Contains(s.log.WatchedStandbyIDs, standbyID) && s.log.FindEpoch(standbyID, standby.GetCurrentEpoch()).keepsFingerprints()
+		if keepsRing || s.hasSentMarks(link.senderID, standbyID) {
+			s.checkStandbyRings(link, standbyID)
 			continue
 		}
 		// The proof itself waits for a hint that has never answered, and names it as the cause.
@@ -59,11 +60,15 @@ func (s *summarizer) doubtMarksBeforeStandbyCounters(link *suspectLink) {
 	}
 }
 
-// checkParallelBranch withdraws the loss of each mark that vanished on link, unless the rings of standbyID lack its
-// fingerprint. That standby gets other packets of the flow from the sender, so its counters do not stay at zero.
-func (s *summarizer) checkParallelBranch(link *suspectLink, standbyID string) {
+// keepsFingerprints is false if e is nil.
+func (e *Epoch) keepsFingerprints() bool { return e != nil && e.hasFingerprints }
+
+// checkStandbyRings withdraws the loss of each mark that vanished on link, unless the rings of standbyID lack its
+// fingerprint. That also holds for a parallel branch, whose counters do not stay at zero.
+func (s *summarizer) checkStandbyRings(link *suspectLink, standbyID string) {
 	for _, mark := range link.vanished {
-		if !mark.from.isProvenLost() {
+		// The standby is asked together with the receiver.
+		if !mark.from.isProvenLost() && mark.from.getMarkCheck() != pb.MarkCheck_fingerprint_awaited {
 			continue
 		}
 		check := pb.MarkCheck_marks_unchecked
