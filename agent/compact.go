@@ -21,7 +21,7 @@ type sentKeys struct {
 }
 
 type sentKey struct {
-	// owner identifies the marked packet. Its copies may have the same key.
+	// owner is the packet's tag, or the key with which it arrived. The previous hop gave that key to only one trace.
 	owner uint64
 	time  time.Duration
 }
@@ -33,8 +33,8 @@ func computeCompactKey(tuple *flow.Tuple, fingerprint uint32) uint64 {
 }
 
 // ReserveCompactMark reports whether packet may be sent to a tunnel with the compact mark. It must be called before each
-// such send, except with Config.Offload. It refuses a probe, and a packet that equals another one which had the mark within
-// mark.CompactKeyLifetime, because the receiver could not tell them apart.
+// such send, except with Config.Offload. It refuses a probe, and a packet that equals one of another trace which had the mark
+// within mark.CompactKeyLifetime, because the receiver could not tell them apart.
 func (a *Agent) ReserveCompactMark(visit Visit, _ string, packet *Packet) bool {
 	canCarryMark := a.config.HasCompactMarks && visit.IsMarked() && !visit.Mark().Probe && visit.Mark().HopIndex < mark.MaxHopIndex
 	if !canCarryMark || packet.getSegmentCount() > 1 {
@@ -46,7 +46,7 @@ func (a *Agent) ReserveCompactMark(visit Visit, _ string, packet *Packet) bool {
 	}
 	a.lockForHook()
 	defer a.unlock()
-	owner := mixBits(uint64(visit.tag), uint64(visit.Mark().PacketID))
+	owner := uint64(visit.tag)
 	if visit.IsCompact() {
 		held := a.held.byID[uint64(visit.tag)]
 		if held == nil {

@@ -171,12 +171,13 @@ func TestHeldVisitsReleaseTheirFlowCounters(t *testing.T) {
 	})
 }
 
-func TestOnlyOnePacketWithAKeyGetsTheCompactMark(t *testing.T) {
+func TestOnlyOneTraceGetsTheCompactMarkForAKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newCompactFixture(t)
 		packet, otherNetwork := makeFingerprinted(10), makeFingerprinted(10)
 		otherNetwork.Flow.Network++
 		probe := f.ArriveFromTunnel("peer", pb.Link_geneve, mark.Mark{Tag: testTag, HopIndex: 1, Probe: true}.Append(nil), packet)
+		otherTrace := f.ArriveFromTunnel("peer", pb.Link_geneve, mark.Mark{Tag: testTag + 1, HopIndex: 1}.Append(nil), packet)
 		for _, step := range []struct {
 			name     string
 			delay    time.Duration
@@ -187,11 +188,11 @@ func TestOnlyOnePacketWithAKeyGetsTheCompactMark(t *testing.T) {
 			{"a probe", 0, probe, packet, false},
 			{"a packet without a fingerprint", 0, f.receiveMarked(1), makeFingerprinted(0), false},
 			{"the first packet", 0, f.receiveMarked(1), packet, true},
-			{"its copy", 0, f.receiveMarked(1), packet, true},
-			{"an equal packet of another network", 0, f.receiveMarked(2), otherNetwork, true},
-			{"an equal packet", mark.CompactKeyLifetime, f.receiveMarked(2), packet, false},
+			{"an equal packet of its trace", 0, f.receiveMarked(2), packet, true},
+			{"an equal packet of another network", 0, otherTrace, otherNetwork, true},
+			{"an equal packet of another trace", mark.CompactKeyLifetime, otherTrace, packet, false},
 			{"an equal packet with the compact mark", 0, f.receiveCompact(makeCompact(10)), packet, false},
-			{"an equal packet after the lifetime", time.Second, f.receiveMarked(2), packet, true},
+			{"an equal packet after the lifetime", time.Second, otherTrace, packet, true},
 		} {
 			f.advance(step.delay)
 			if isReserved := f.ReserveCompactMark(step.visit, "next", step.packet); isReserved != step.expected {

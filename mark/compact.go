@@ -12,7 +12,7 @@ const (
 	CompactTTL = 192
 	// MinCompactTTL allows 31 routers, and excludes the senders that use 64, 128 or 255.
 	MinCompactTTL = 161
-	// CompactKeyLifetime is for how long a switch gives the compact mark to no other packet with the same addresses and fingerprint.
+	// CompactKeyLifetime is for how long a switch gives the compact mark to no packet of another trace with the same addresses and fingerprint.
 	CompactKeyLifetime = time.Minute
 )
 

@@ -132,3 +132,44 @@ func TestVisitsOfOtherPacketsAreNotStored(t *testing.T) {
 		t.Errorf("events = %v with %d late records, expected none of the packets with false marks", n.evidence.GetEvents(), n.lateCount)
 	}
 }
+
+func TestStreamOfEqualPacketsOverCompactLinks(t *testing.T) {
+	for _, test := range []struct {
+		name, expected string
+		linkDelay      time.Duration
+		// The link to s3 loses one in lossDivisor packets, or none if it is 0.
+		lossDivisor uint32
+	}{
+		{"healthy", "no_loss", 0, 0},
+		{"a delay of several marks", "no_loss", 700 * time.Millisecond, 0},
+		{"a delay beyond the margin", "no_loss", 7 * time.Second, 0},
+		{"dead link", "dropped before_hop s3", 0, 1},
+		{"lossy link", "dropped before_hop s3", 0, 7},
+		{"lossy link with a delay", "dropped before_hop s3", 700 * time.Millisecond, 7},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			n := newCompactNetwork(t, true)
+			n.hasEqualPackets, n.switches[2].linkDelay = true, test.linkDelay
+			// While the stream goes on, its later packets can stand in for the missing ones, with either mark.
+			n.flowEnd = 32 * time.Second
+			var lostCount uint32
+			previousMarkCount := 0
+			n.switches[2].dropsPacket = func() bool {
+				isLost := test.lossDivisor != 0 && n.packetCount%test.lossDivisor == 0
+				if isLost && n.markCount != previousMarkCount {
+					lostCount++
+				}
+				previousMarkCount = n.markCount
+				return isLost
+			}
+			n.run()
+			var reportedCount uint32
+			for _, site := range n.verdict.GetDirections()[0].GetLossSites() {
+				reportedCount += site.GetPacketCount()
+			}
+			if actual := describe(n.verdict); actual != test.expected || reportedCount > lostCount || reportedCount < lostCount*9/10 {
+				t.Errorf("verdict = %q with %d lost packets, expected %q with %d", actual, reportedCount, test.expected, lostCount)
+			}
+		})
+	}
+}

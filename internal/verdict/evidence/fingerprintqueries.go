@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -64,6 +65,8 @@ type queryState struct {
 	open []*fingerprintQuery
 	// askedCount rises whenever open gains a query that it has not had before.
 	askedCount int
+	// dueTime is the collector's time from which that summary needs a watermark for equal marks, or fact.DistantPast.
+	dueTime int64
 }
 
 // ask returns the query of key. A new one covers the interval that getInterval returns, on the clock of key.epoch. The
@@ -151,6 +154,9 @@ func (e *Epoch) CountAskedQueries() int {
 
 // FindAnswerTime returns the collector's time from which a watermark of e answers all its open queries. e may be nil.
 func (e *Epoch) FindAnswerTime() (answerTime time.Duration, hasOpenQuery bool) {
+	if e != nil && e.queries.dueTime != fact.DistantPast {
+		answerTime, hasOpenQuery = time.Duration(e.queries.dueTime), true
+	}
 	for _, message := range e.ListOpenQueries() {
 		if dueTime := time.Duration(e.clock.Latest(message.GetEnd())); !hasOpenQuery || dueTime > answerTime {
 			answerTime, hasOpenQuery = dueTime, true

@@ -16,8 +16,8 @@ import (
 // the same fingerprint, which gives it the packet ID and the hop index. Its own leaves then join the visits of the next hop.
 // A visit that joins no leave is of another trace, or has a false mark, and never becomes part of the evidence.
 
-// No other packet with the key of a leave is marked within mark.CompactKeyLifetime of it. So an arrival with that key is of the
-// leave if it is at most maxJoinLead earlier and maxJoinLag later, unless a link has delayed an equal packet by maxJoinLead.
+// No packet of another trace with the key of a leave is marked within mark.CompactKeyLifetime of it. So an arrival with that key is of the
+// leave, or of an equal packet of its trace, if it is at most maxJoinLead earlier and maxJoinLag later, unless a link has delayed an equal packet by maxJoinLead.
 const (
 	maxJoinLead = int64(mark.CompactKeyLifetime / 2)
 	maxJoinLag  = int64(mark.CompactKeyLifetime - 5*time.Second)
@@ -39,6 +39,13 @@ type compactLeave struct {
 	hopIndex uint32
 }
 
+// keyLeaves is the leaves with one linkKey.
+type keyLeaves struct {
+	list []compactLeave
+	// hasArrival is set once a visit has joined one.
+	hasArrival bool
+}
+
 // visitRecord is a record with a visit number.
 type visitRecord struct {
 	storedRecord
@@ -49,8 +56,9 @@ type visitRecord struct {
 
 // joinedVisit is what the arrive of a visit has given it.
 type joinedVisit struct {
-	packetID mark.PacketID
-	hopIndex uint32
+	packetID          mark.PacketID
+	hopIndex          uint32
+	isInterchangeable bool
 	// The sequence number and the time of the arrive.
 	sequence uint32
 	time     int64
@@ -65,7 +73,9 @@ type epochVisits struct {
 
 // joinState is the part of a Log for the compact mark.
 type joinState struct {
-	leaves        map[linkKey][]compactLeave
+	leaves map[linkKey]*keyLeaves
+	// hasEqualMarks is set if a key has several leaves.
+	hasEqualMarks bool
 	unjoinedCount int
 	// revision rises whenever a status changes what a summary finds.
 	revision int
@@ -86,10 +96,16 @@ func (l *Log) addCompactLeave(epoch *Epoch, leave *storedRecord) {
 		return
 	}
 	if l.join.leaves == nil {
-		l.join.leaves = map[linkKey][]compactLeave{}
+		l.join.leaves = map[linkKey]*keyLeaves{}
 	}
 	key := l.makeLinkKey(epoch.facts.GetSwitchId(), leave.flowIndex, leave.fingerprint)
-	l.join.leaves[key] = append(l.join.leaves[key], compactLeave{epoch, leave.time, leave.packetID, hopIndex})
+	known := l.join.leaves[key]
+	if known == nil {
+		known = &keyLeaves{}
+		l.join.leaves[key] = known
+	}
+	known.list = append(known.list, compactLeave{epoch, leave.time, leave.packetID, hopIndex})
+	l.join.hasEqualMarks = l.join.hasEqualMarks || len(known.list) > 1
 }
 
 // addVisitRecord adds a record that epoch has not accounted for.
@@ -139,7 +155,7 @@ func (l *Log) joinEpochVisits(epoch *Epoch) {
 			held.event = proto.CloneOf(held.event)
 			held.event.HopIndex = visit.hopIndex
 		}
-		held.packetID, held.eventIndex = visit.packetID, l.internEvent(held.event)
+		held.visitNumber, held.packetID, held.eventIndex = held.packetID, visit.packetID, l.internEvent(held.event)
 		run.records = append(run.records, held.storedRecord)
 	}
 	if run.records != nil {
@@ -152,29 +168,27 @@ func (l *Log) joinEpochVisits(epoch *Epoch) {
 	}
 }
 
-// joinArrive joins the visit of arrive if exactly one packet can have been its leave.
+// joinArrive joins the visit of arrive to the nearest leave that has its key. If there are several, matchEqualMarks has the last word.
 func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord) (visit joinedVisit, isJoined bool) {
 	visit = joinedVisit{sequence: arrive.sequence, time: arrive.time}
-	if !epoch.clock.IsKnown() || visit.contradicts(epoch.Watermark()) {
+	leaves := l.join.leaves[l.makeLinkKey(arrive.event.GetPeer(), arrive.flowIndex, arrive.fingerprint)]
+	if leaves == nil || !epoch.clock.IsKnown() || visit.contradicts(epoch.Watermark()) {
 		return visit, false
 	}
 	earliest, latest := epoch.clock.Earliest(arrive.time)-computeMaxReceiveDelay(arrive.event), epoch.clock.Latest(arrive.time)
-	for _, leave := range l.join.leaves[l.makeLinkKey(arrive.event.GetPeer(), arrive.flowIndex, arrive.fingerprint)] {
-		clock := leave.epoch.clock
-		isInWindow := clock.IsKnown() && earliest >= clock.Latest(leave.time)-maxJoinLead && latest <= clock.Earliest(leave.time)+maxJoinLag
-		if !isInWindow {
-			continue
+	var minDistance int64
+	for _, leave := range leaves.list {
+		lead, lag := leave.epoch.clock.Latest(leave.time)-earliest, latest-leave.findEarliestTime()
+		isInWindow := leave.epoch.clock.IsKnown() && lead <= maxJoinLead && lag <= maxJoinLag
+		if distance := max(lead, lag); isInWindow && (!isJoined || distance < minDistance) {
+			visit.packetID, visit.hopIndex, minDistance, isJoined = leave.packetID, leave.hopIndex+1, distance, true
 		}
-		if isJoined && (visit.packetID != leave.packetID || visit.hopIndex != leave.hopIndex+1) {
-			return visit, false
-		}
-		visit.packetID, visit.hopIndex, isJoined = leave.packetID, leave.hopIndex+1, true
 	}
 	if isJoined {
 		if epoch.visits.joined == nil {
 			epoch.visits.joined = map[mark.PacketID]joinedVisit{}
 		}
-		epoch.visits.joined[arrive.packetID] = visit
+		epoch.visits.joined[arrive.packetID], leaves.hasArrival = visit, true
 	}
 	return visit, isJoined
 }

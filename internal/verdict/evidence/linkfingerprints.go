@@ -72,7 +72,9 @@ func (s *summarizer) checkOwnArrival(link *suspectLink, receiver *Epoch, mark pa
 	case query.answer == nil:
 		mark.from.raiseMarkCheck(pb.MarkCheck_fingerprint_awaited)
 	case query.getMaxCount() > 0:
-		return !s.checkStripping(link, receiver, mark, query, equalDepartureQuery)
+		// One mark from before the ring would leave the interval of the whole class incomplete.
+		isCovered := query.isComplete(query.message.GetStart() - s.evidence.GetTransitBound())
+		return !s.checkStripping(link, receiver, mark, query, equalDepartureQuery) && isCovered
 	case query.isComplete(query.message.GetStart()):
 		mark.from.raiseMarkCheck(pb.MarkCheck_no_equal_packet_arrived)
 	}

@@ -132,7 +132,7 @@ func (l *Log) openEpoch(switchID string, epochID uint64) (*Epoch, error) {
 	}
 	epoch := &Epoch{
 		facts: &pb.EpochEvidence{SwitchId: switchID, Epoch: epochID}, index: uint16(len(l.epochs)),
-		lastLeaveTime: fact.DistantPast, lastMarkTime: fact.DistantPast,
+		lastLeaveTime: fact.DistantPast, lastMarkTime: fact.DistantPast, queries: queryState{dueTime: fact.DistantPast},
 	}
 	l.epochs = append(l.epochs, epoch)
 	return epoch, nil

@@ -25,7 +25,7 @@ type suspectLink struct {
 func (s *summarizer) checkMarks(links []*suspectLink) {
 	s.counterIDs, s.requestedCounts = map[leaveKey]uint32{}, map[requestedCounterKey][]countPoint{}
 	for _, epoch := range s.log.epochs {
-		epoch.queries.open = nil
+		epoch.queries.open, epoch.queries.dueTime = nil, fact.DistantPast
 	}
 	for _, link := range links {
 		s.findLastCrossing(link)
@@ -43,6 +43,7 @@ func (s *summarizer) checkMarks(links []*suspectLink) {
 		}
 		s.doubtMarksBeforeStandbyCounters(link)
 		s.doubtUnclaimedStandbys(link)
+		s.awaitEqualMarks(link)
 	}
 }
 

@@ -17,6 +17,10 @@ type storedRecord struct {
 	fingerprint                                uint32
 	packetID                                   mark.PacketID
 	eventIndex, flowIndex, size, counterNumber uint16
+	// visitNumber is 0 unless the packet arrived with the compact mark. isInterchangeable is then set if the record may be that
+	// of an equal packet with another ID, so that its flowCount is no anchor.
+	visitNumber       mark.PacketID
+	isInterchangeable bool
 }
 
 // recordRun is records of one epoch with consecutive sequence numbers. Records stay in the order of arrival, and are
@@ -83,6 +87,9 @@ func (l *Log) sortByPacket() *packetTable {
 	})
 	for _, run := range l.runs {
 		for _, stored := range run.records {
+			if stored.isInterchangeable {
+				stored.counterNumber = 0
+			}
 			eventIndex := l.traits[stored.eventIndex].promptIndex
 			table.packets[stored.packetID] = append(table.packets[stored.packetID], record{
 				time: stored.time, epochIndex: run.epochIndex, eventIndex: eventIndex, flowIndex: stored.flowIndex, size: stored.size,

@@ -44,6 +44,7 @@ func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	if evidence.ReplyCoverage == nil && slices.ContainsFunc(evidence.GetOrigins(), func(origin *pb.Origin) bool { return origin.GetDirection() == pb.Direction_reply }) {
 		evidence.ReplyCoverage = &pb.ReplyCoverage{}
 	}
+	l.matchEqualMarks()
 	s := summarizer{log: l, packetTable: l.sortByPacket(), evidence: evidence, flowIndexes: map[uint16]uint32{}}
 	defer packetTables.Put(s.packetTable)
 	s.addEpochs()
