@@ -15,6 +15,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [kernel-causes](kernel-causes.md) | Each cause that the kernel gives is a drop reason with its own advice | Four field cases get their cause; a full connection table no longer hides its host |
 | [advice](advice.md) | Agents report a default deny, a rule's own name and what they cannot do | No next step changes a shared rule, or offers an option that cannot help |
 | [hop-counters](hop-counters.md) | The `Visit` of an unmarked packet carries a wildcard's match from the arrival to the leave | Rare loss of short connections is located in every hop. Without such counters, sparse marks fail closed |
+| [compact-mark](compact-mark.md) | Claim the flow at the receiver, and join its visits by fingerprint in the collector | No message for a packet: a healthy trace over five compact links takes 97 messages |
 | [link-inequality](link-inequality.md) | Prove a loss on a link by one inequality over fingerprints | Replaces six statistical tests and their four wrong answers |
 | [fingerprint-rings](fingerprint-rings.md) | Keep the fingerprints of unmarked packets for each pair of addresses, and answer queries with bounds | A stripped mark and a lost packet differ without statistics. A ring that missed a packet says so |
 | [ovn-dependencies](ovn-dependencies.md) | Read OVN's rows by ID, take new peers from their tunnels, and give way to a port's rate limit | A joining chassis cost the southbound database over 1 s for each agent, and now costs it nothing |

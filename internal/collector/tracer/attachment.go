@@ -53,6 +53,7 @@ func (t *Tracer) getVerdictAge() int64 {
 func (t *Tracer) startAttachment() {
 	a, period := &t.attachment, t.plan.GetAttachmentPeriod().AsDuration()
 	a.startTime, a.endTime, t.review = t.now, t.now+period, review{}
+	t.log.StartAttachment()
 	if !t.config.State.GetDecided() {
 		return
 	}

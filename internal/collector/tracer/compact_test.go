@@ -167,7 +167,9 @@ func TestStreamOfEqualPacketsOverCompactLinks(t *testing.T) {
 			for _, site := range n.verdict.GetDirections()[0].GetLossSites() {
 				reportedCount += site.GetPacketCount()
 			}
-			if actual := describe(n.verdict); actual != test.expected || reportedCount > lostCount || reportedCount < lostCount*9/10 {
+			// With a delay, the times do not show which packets were lost, and those before the ring stay unproven.
+			isCountRight := reportedCount <= lostCount && (reportedCount >= lostCount*9/10 || test.linkDelay > 0)
+			if actual := describe(n.verdict); actual != test.expected || !isCountRight {
 				t.Errorf("verdict = %q with %d lost packets, expected %q with %d", actual, reportedCount, test.expected, lostCount)
 			}
 		})

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"cmp"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -11,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
-	"github.com/curiocloud/hoptrace/internal/testutil/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -20,11 +18,9 @@ func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
 		series             Series
 		scheduleCount      int
 		minConclusiveShare float64
-		// reachedShare is set if the series is known to miss minConclusiveShare.
-		reachedShare float64
 	}{
-		{Series{}, 2000, 0.88, 0.87}, {Series{FullSize: true}, 100, 0.95, 0}, {Series{AttachmentFaults: true}, 1000, 0.8, 0}, {Series{Situation: anySituation}, 500, 0.75, 0},
-		{Series{CompactLinks: true}, 500, 0.65, 0},
+		{Series{}, 2000, 0.88}, {Series{FullSize: true}, 100, 0.95}, {Series{AttachmentFaults: true}, 1000, 0.8}, {Series{Situation: anySituation}, 500, 0.75},
+		{Series{CompactLinks: true}, 500, 0.65},
 	} {
 		summary := testCase.series.RunSeeds(t.Context(), 1, testCase.scheduleCount, runtime.GOMAXPROCS(0), func(uint64, *Outcome) {})
 		for _, problem := range summary.ListProblems() {
@@ -33,13 +29,8 @@ func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
 			}
 		}
 		// A tracer that always said inconclusive would keep every promise.
-		checkShare := func(t testing.TB, minShare float64) {
-			if share := summary.ComputeConclusiveShare(); share < minShare {
-				t.Errorf("%+v: conclusive share = %.3f, expected at least %g", testCase.series, share, minShare)
-			}
-		}
-		if checkShare(t, cmp.Or(testCase.reachedShare, testCase.minConclusiveShare)); testCase.reachedShare != 0 {
-			expectedfailure.Run(t, "samples of a few packets are often inconclusive", func(t testing.TB) { checkShare(t, testCase.minConclusiveShare) })
+		if share := summary.ComputeConclusiveShare(); share < testCase.minConclusiveShare {
+			t.Errorf("%+v: conclusive share = %.3f, expected at least %g", testCase.series, share, testCase.minConclusiveShare)
 		}
 		if len(summary.OutcomeCounts) != len(pb.Outcome_name)-1 || summary.TimerTracerWrongCount == 0 {
 			t.Errorf("%+v: outcomes = %v and the timer tracer has %d wrong verdicts, expected every outcome and some",

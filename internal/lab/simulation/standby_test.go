@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/curiocloud/hoptrace/internal/testutil/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -99,11 +98,9 @@ func TestDeadLinkIsNamedForAShortFlowIfTheStandbyIsAnUnlikelyHint(t *testing.T) 
 	const hints = "r1,b,h3,h4,h5,h6,h7,h8,h9,h10,h11,h12,h13,h14,h15,h16" // The standby follows them.
 	result, _ := runScript(t, "settings seed=1 arm_ahead\nflow packets_per_second=50 start=12s end=12.9s\n stage switch_ids=a\n stage switch_ids=r1 standby_id=r2\n stage switch_ids=b\n"+
 		"trace tag=1 submit_time=8s packet_cap=300 marks_per_second=30 window=20s hint_switch_ids="+hints+"\n"+formatLinkFault("drop", ""))
-	expectedfailure.Run(t, "a standby beyond the first 16 hints counts too late for a short flow", func(t testing.TB) {
-		if result.GetOutcome() != pb.Outcome_dropped {
-			t.Errorf("outcome = %s with the reason %s, expected dropped", result.GetOutcome(), result.GetReason())
-		}
-	})
+	if result.GetOutcome() != pb.Outcome_dropped {
+		t.Errorf("outcome = %s with the reason %s, expected dropped", result.GetOutcome(), result.GetReason())
+	}
 }
 
 func TestRepliesAtAStalledGatewayAreNotCalledAbsent(t *testing.T) {

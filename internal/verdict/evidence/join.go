@@ -76,6 +76,8 @@ type joinState struct {
 	leaves map[linkKey]*keyLeaves
 	// hasEqualMarks is set if a key has several leaves.
 	hasEqualMarks bool
+	// isDecided is set once no verdict can rest on further records.
+	isDecided     bool
 	unjoinedCount int
 	// revision rises whenever a status changes what a summary finds.
 	revision int
@@ -83,6 +85,13 @@ type joinState struct {
 
 // GetCompactRevision returns a number that rises whenever a status confirms a claim or lets visits be joined.
 func (l *Log) GetCompactRevision() int { return l.join.revision }
+
+// StartAttachment makes the key suffice for a join, so that the visits which could prove nothing are still attached. The log must
+// not be summarized afterwards.
+func (l *Log) StartAttachment() {
+	l.join.isDecided = true
+	l.joinVisits()
+}
 
 func (l *Log) makeLinkKey(senderID string, flowIndex uint16, fingerprint uint32) linkKey {
 	tuple := &l.tuples[flowIndex]
@@ -172,7 +181,8 @@ func (l *Log) joinEpochVisits(epoch *Epoch) {
 func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord) (visit joinedVisit, isJoined bool) {
 	visit = joinedVisit{sequence: arrive.sequence, time: arrive.time}
 	leaves := l.join.leaves[l.makeLinkKey(arrive.event.GetPeer(), arrive.flowIndex, arrive.fingerprint)]
-	if leaves == nil || !epoch.clock.IsKnown() || visit.contradicts(epoch.Watermark()) {
+	isSafe := epoch.clock.IsKnown() && !visit.contradicts(epoch.Watermark())
+	if leaves == nil || (!isSafe && !l.join.isDecided) {
 		return visit, false
 	}
 	earliest, latest := epoch.clock.Earliest(arrive.time)-computeMaxReceiveDelay(arrive.event), epoch.clock.Latest(arrive.time)
@@ -180,7 +190,7 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord) (visit joinedVisit, 
 	for _, leave := range leaves.list {
 		lead, lag := leave.epoch.clock.Latest(leave.time)-earliest, latest-leave.findEarliestTime()
 		isInWindow := leave.epoch.clock.IsKnown() && lead <= maxJoinLead && lag <= maxJoinLag
-		if distance := max(lead, lag); isInWindow && (!isJoined || distance < minDistance) {
+		if distance := max(lead, lag); (isInWindow || l.join.isDecided) && (!isJoined || distance < minDistance) {
 			visit.packetID, visit.hopIndex, minDistance, isJoined = leave.packetID, leave.hopIndex+1, distance, true
 		}
 	}
