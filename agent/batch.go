@@ -65,6 +65,7 @@ func (s *logSlice) encode() *pb.RecordBatch {
 		batch.Gaps = append(batch.Gaps, &pb.Gap{
 			FirstSequence: declared.firstSequence, RecordCount: declared.recordCount,
 			FirstTime: int64(declared.firstTime), LastTime: int64(declared.lastTime), LacksOnlyOutcomes: declared.lacksOnlyOutcomes, IsUnobserved: declared.isUnobserved,
+			HasReplayedRecords: declared.hasReplayedRecords,
 		})
 	}
 	sequence, gaps := s.firstSequence, s.gaps

@@ -143,6 +143,7 @@ func (a *Agent) replayVisits(c *claim, peerName string, since time.Duration) {
 	c.since, c.completeSince, c.isApplied = since, completeSince, true
 	if t.log.nextSequence > initialCount {
 		t.claims.replayEnd = t.log.nextSequence
+		t.log.markReplayedGaps(initialCount)
 	}
 	// Another claim of t may have replayed some visits of c.
 	c.recordCount = t.claims.replayEnd

@@ -38,6 +38,7 @@ type gap struct {
 	position, firstSequence, recordCount uint32
 	firstTime, lastTime                  time.Duration
 	gapKind
+	hasReplayedRecords bool
 }
 
 // gapKind has the fields of pb.Gap that hold for a gap only if they hold for each of its records.
@@ -165,6 +166,13 @@ func findRecent[Value event | flow.Tuple](values []Value, value *Value, depth in
 		}
 	}
 	return len(values)
+}
+
+// markReplayedGaps notes that the records from firstSequence on were replayed.
+func (l *recordLog) markReplayedGaps(firstSequence uint32) {
+	for index := len(l.gaps) - 1; index >= 0 && l.gaps[index].firstSequence+l.gaps[index].recordCount > firstSequence; index-- {
+		l.gaps[index].hasReplayedRecords = true
+	}
 }
 
 func (l *recordLog) extendGap(firstTime, lastTime time.Duration, kind gapKind) {

@@ -151,20 +151,18 @@ func checkPausedCompactWatermark(s *session) {
 	s.requireTunnelLeave(s.requireVisit(ToTunnel, 1), ToTunnel, 1, true)
 }
 
-// checkCompactKeys requires the compact mark where the 16-byte mark does not fit, but not on two equal packets.
+// checkCompactKeys requires the compact mark where the 16-byte mark does not fit, but not on a packet that equals one of
+// another trace.
 func checkCompactKeys(s *session) {
 	s.armCompact()
-	packets := []struct {
-		number    int
-		isCompact bool
-	}{{1, true}, {1, false}, {2, true}}
-	for packetID, sent := range packets {
-		s.sendFrame(WithoutHeadroom, sent.number, makeMark(packetID).Append(nil))
-		s.requireOuterTTL(WithoutHeadroom, sent.number, sent.isCompact)
-	}
-	s.passWatermark()
-	for packetID, sent := range packets {
-		s.requireTunnelLeave(packetID, WithoutHeadroom, sent.number, sent.isCompact)
+	const repeatedNumber = 1
+	s.sendFrame(WithoutHeadroom, repeatedNumber, mark.Mark{Tag: traceTag + 1, HopIndex: 1}.Append(nil))
+	s.requireOuterTTL(WithoutHeadroom, repeatedNumber, true)
+	for _, number := range []int{repeatedNumber, repeatedNumber + 1} {
+		s.sendMarked(WithoutHeadroom, number)
+		s.requireOuterTTL(WithoutHeadroom, number, number != repeatedNumber)
+		s.passWatermark()
+		s.requireTunnelLeave(number, WithoutHeadroom, number, number != repeatedNumber)
 	}
 }
 

@@ -46,7 +46,8 @@ func (c *traceCheck) checkLoss(site *pb.LossSite, packet *packetTruth, packetID 
 	for index := 0; index < len(packet.events) && err != nil; index++ {
 		switch e := &packet.events[index]; {
 		case site.GetKind() == pb.SiteKind_before_hop:
-			if e.hop.SwitchID == site.GetPreviousSwitchId() && e.Peer == site.GetSwitchId() && packet.isLostOnLink(e) &&
+			if e.hop.SwitchID == site.GetPreviousSwitchId() && e.Peer == site.GetSwitchId() &&
+				(packet.isLostOnLink(e) || e.Action == ledger.Sent && c.mayStandForLostRetransmission(packet, e)) &&
 				cmp.Or(site.GetDrop().GetReason(), pb.DropReason_unknown) == pb.DropReason_unknown {
 				err = c.checkLinkEvidence(packet, packetID, e)
 			}

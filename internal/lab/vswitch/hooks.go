@@ -93,7 +93,7 @@ func (j *job) reportTunnelArrival() {
 // reserveCompactMark reports whether j, which is marked, may leave with the compact mark.
 func (j *job) reserveCompactMark() bool {
 	if offload := j.datapath.offload; offload != nil {
-		return offload.reserveCompactMark(j.nextHop.Peer, j.getHookPacket())
+		return offload.reserveCompactMark(j.offloaded, j.getHookPacket())
 	}
 	return j.datapath.agent.ReserveCompactMark(j.visit, j.nextHop.Peer, j.getHookPacket())
 }

@@ -36,8 +36,8 @@ type offload struct {
 	samplers      []*offloadedSampler
 	counters      []*offloadedCounter
 	rings         []*offloadedRing
-	requests      recentKeys[deliveredRequest]
-	compactKeys   recentKeys[compactKey]
+	requests      expiringMap[deliveredRequest, struct{}]
+	compactOwners expiringMap[compactKey, compactOwner]
 	flowCounters  map[flowCounterKey]*agent.FlowCounter
 	countersByID  map[uint64]*agent.FlowCounter
 	lastCounterID uint64
@@ -45,8 +45,9 @@ type offload struct {
 
 // offloadedVisit is a marked packet in a datapath with an offload.
 type offloadedVisit struct {
-	// carried is zero after a compact arrival.
-	carried mark.Mark
+	// carried is zero after a compact arrival, and arrivalKey after any other.
+	carried    mark.Mark
+	arrivalKey compactKey
 	// reported is the result of the arrival's hook. Only reports use it.
 	reported agent.Visit
 }
@@ -58,25 +59,41 @@ type flowCounterKey struct {
 	echoIdentifier uint16
 }
 
-type compactKey struct {
-	peer                 string
-	network, fingerprint uint32
+// compactKey identifies a packet with the compact mark on a link.
+type compactKey struct{ network, fingerprint uint32 }
+
+func makeCompactKey(packet *agent.Packet) compactKey {
+	return compactKey{packet.Flow.Network, packet.Fingerprinter.ComputeFingerprint()}
 }
 
-// recentKeys is a set whose keys expire.
-type recentKeys[Key comparable] struct {
-	expiries      map[Key]time.Duration
+// compactOwner is the trace of a packet, or else the key with which it arrived.
+type compactOwner struct {
+	tag        mark.Tag
+	arrivalKey compactKey
+}
+
+// expiringMap is a map whose entries expire.
+type expiringMap[Key comparable, Value any] struct {
+	entries       map[Key]expiringEntry[Value]
 	nextSweepTime time.Duration
 }
 
-func (r *recentKeys[Key]) has(key Key, now time.Duration) bool { return r.expiries[key] > now }
+type expiringEntry[Value any] struct {
+	value  Value
+	expiry time.Duration
+}
 
-func (r *recentKeys[Key]) add(key Key, now, lifetime time.Duration) {
-	if now >= r.nextSweepTime {
-		maps.DeleteFunc(r.expiries, func(_ Key, expiry time.Duration) bool { return expiry <= now })
-		r.nextSweepTime = now + lifetime
+func (m *expiringMap[Key, Value]) find(key Key, now time.Duration) (value Value, found bool) {
+	entry := m.entries[key]
+	return entry.value, entry.expiry > now
+}
+
+func (m *expiringMap[Key, Value]) put(key Key, value Value, now, lifetime time.Duration) {
+	if now >= m.nextSweepTime {
+		maps.DeleteFunc(m.entries, func(_ Key, entry expiringEntry[Value]) bool { return entry.expiry <= now })
+		m.nextSweepTime = now + lifetime
 	}
-	putEntry(&r.expiries, key, now+lifetime)
+	putEntry(&m.entries, key, expiringEntry[Value]{value, now + lifetime})
 }
 
 func (o *offload) queueReport(report func()) {
@@ -182,7 +199,7 @@ func (o *offload) queueMarkedArrivalLocked(visit *offloadedVisit, packet *agent.
 // parseVisit returns nil if the packet has no valid mark.
 func (o *offload) parseVisit(encodedMark []byte, packet *agent.Packet) *offloadedVisit {
 	if packet.HasCompactMark && o.hasCompactMarks {
-		return &offloadedVisit{}
+		return &offloadedVisit{arrivalKey: makeCompactKey(packet)}
 	}
 	if carried, err := mark.Parse(encodedMark); err == nil && carried.Tag != 0 {
 		return &offloadedVisit{carried: carried}
@@ -208,15 +225,15 @@ func (o *offload) arriveFromTunnel(peer string, link pb.Link, encodedMark []byte
 	return visit
 }
 
-// reserveCompactMark reports whether no packet with the fingerprint of packet has had the compact mark toward peer recently.
-func (o *offload) reserveCompactMark(peer string, packet *agent.Packet) bool {
+// reserveCompactMark reports whether no other owner has recently sent a packet that equals packet with the compact mark.
+func (o *offload) reserveCompactMark(visit *offloadedVisit, packet *agent.Packet) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	key, now := compactKey{peer, packet.Flow.Network, packet.Fingerprinter.ComputeFingerprint()}, o.clock.Now()
-	if !o.hasCompactMarks || o.compactKeys.has(key, now) {
+	key, owner, now := makeCompactKey(packet), compactOwner{visit.carried.Tag, visit.arrivalKey}, o.clock.Now()
+	if earlier, found := o.compactOwners.find(key, now); !o.hasCompactMarks || (found && earlier != owner) {
 		return false
 	}
-	o.compactKeys.add(key, now, mark.CompactKeyLifetime)
+	o.compactOwners.put(key, owner, now, mark.CompactKeyLifetime)
 	return true
 }
 

@@ -134,13 +134,15 @@ func (s *offloadedSampler) matches(port agent.PortID, packet *agent.Packet) bool
 
 func (o *offload) noteRequestLocked(carried mark.Mark, portName string, packet *agent.Packet) {
 	if !carried.Probe {
-		o.requests.add(deliveredRequest{carried.Tag, portName, packet.EchoIdentifier}, o.clock.Now(), requestLifetime)
+		o.requests.put(deliveredRequest{carried.Tag, portName, packet.EchoIdentifier}, struct{}{}, o.clock.Now(), requestLifetime)
 	}
 }
 
 // hasRequestLocked takes a request with a compact mark for one of any trace, because its tag is unknown.
 func (o *offload) hasRequestLocked(tag mark.Tag, portName string, reply *agent.Packet, now time.Duration) bool {
-	return o.requests.has(deliveredRequest{tag, portName, reply.EchoIdentifier}, now) || o.requests.has(deliveredRequest{0, portName, reply.EchoIdentifier}, now)
+	_, hasTagged := o.requests.find(deliveredRequest{tag, portName, reply.EchoIdentifier}, now)
+	_, hasCompact := o.requests.find(deliveredRequest{0, portName, reply.EchoIdentifier}, now)
+	return hasTagged || hasCompact
 }
 
 // countOnTunnelLocked counts packet, which was sent to peer or arrived from it, and keeps its fingerprint. A marked packet

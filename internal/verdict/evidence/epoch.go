@@ -139,6 +139,9 @@ func (e *Epoch) addGap(declared *pb.Gap) {
 		gap.RecordCount, gap.LastTime, gap.LacksOnlyOutcomes = declared.GetRecordCount(), declared.GetLastTime(), declared.GetLacksOnlyOutcomes()
 		gap.IsUnobserved = declared.GetIsUnobserved()
 	}
+	if declared.GetHasReplayedRecords() {
+		e.facts.Gaps[index].HasReplayedRecords, e.facts.Gaps[index].PrecedingWatermarkTime = true, nil
+	}
 }
 
 // mayLackArrivals reports whether a gap of e may hide an arrive.
@@ -154,7 +157,8 @@ type watermarkPosition struct {
 
 // applyTo notes in gap that it does not concern the packets that the watermark covers, if that is so.
 func (w watermarkPosition) applyTo(gap *pb.Gap) {
-	if w.recordCount <= gap.GetFirstSequence() && (gap.PrecedingWatermarkTime == nil || w.time > gap.GetPrecedingWatermarkTime()) {
+	precedesGap := w.recordCount <= gap.GetFirstSequence() && !gap.GetHasReplayedRecords()
+	if precedesGap && (gap.PrecedingWatermarkTime == nil || w.time > gap.GetPrecedingWatermarkTime()) {
 		gap.PrecedingWatermarkTime = new(w.time)
 	}
 }

@@ -980,9 +980,11 @@ type Gap struct {
 	// The gap stands only for leaves and errors of packets whose arrives are recorded. It hides no arrival.
 	LacksOnlyOutcomes bool `protobuf:"varint,6,opt,name=lacks_only_outcomes,json=lacksOnlyOutcomes,proto3" json:"lacks_only_outcomes,omitempty"`
 	// The datapath did not observe the packets. No overload has caused the gap.
-	IsUnobserved  bool `protobuf:"varint,20,opt,name=is_unobserved,json=isUnobserved,proto3" json:"is_unobserved,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnobserved bool `protobuf:"varint,20,opt,name=is_unobserved,json=isUnobserved,proto3" json:"is_unobserved,omitempty"`
+	// The gap includes records that a Claim has replayed. Their packets may precede any earlier watermark.
+	HasReplayedRecords bool `protobuf:"varint,240,opt,name=has_replayed_records,json=hasReplayedRecords,proto3" json:"has_replayed_records,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Gap) Reset() {
@@ -1060,6 +1062,13 @@ func (x *Gap) GetLacksOnlyOutcomes() bool {
 func (x *Gap) GetIsUnobserved() bool {
 	if x != nil {
 		return x.IsUnobserved
+	}
+	return false
+}
+
+func (x *Gap) GetHasReplayedRecords() bool {
+	if x != nil {
+		return x.HasReplayedRecords
 	}
 	return false
 }
@@ -2270,7 +2279,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"is_flooded\x18\v \x01(\bR\tisFlooded\x12\x1b\n" +
 	"\tis_routed\x18\f \x01(\bR\bisRouted\x12!\n" +
 	"\fis_addressed\x18d \x01(\bR\visAddressed\x12)\n" +
-	"\x10has_compact_mark\x18\x82\x01 \x01(\bR\x0ehasCompactMark\"\xbc\x02\n" +
+	"\x10has_compact_mark\x18\x82\x01 \x01(\bR\x0ehasCompactMark\"\xef\x02\n" +
 	"\x03Gap\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\rR\rfirstSequence\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x12\x1d\n" +
@@ -2279,7 +2288,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\tlast_time\x18\x04 \x01(\x03R\blastTime\x12=\n" +
 	"\x18preceding_watermark_time\x18\x05 \x01(\x03H\x00R\x16precedingWatermarkTime\x88\x01\x01\x12.\n" +
 	"\x13lacks_only_outcomes\x18\x06 \x01(\bR\x11lacksOnlyOutcomes\x12#\n" +
-	"\ris_unobserved\x18\x14 \x01(\bR\fisUnobservedB\x1b\n" +
+	"\ris_unobserved\x18\x14 \x01(\bR\fisUnobserved\x121\n" +
+	"\x14has_replayed_records\x18\xf0\x01 \x01(\bR\x12hasReplayedRecordsB\x1b\n" +
 	"\x19_preceding_watermark_time\"\xaf\x04\n" +
 	"\vRecordBatch\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x14\n" +
