@@ -199,7 +199,7 @@ func (a *Agent) LeaveToTunnel(visit Visit, peer string, link pb.Link, sentMark [
 	isWithheldProbe := visit.fields&probeField != 0 && sentMark == nil
 	isCountedAsSent := !packet.IsCountedAsUnmarked && !isWithheldProbe
 	if isCountedAsSent {
-		a.countRequested(tunnelEnd{peer: peer, sent: true}, packet, sentMark != nil || (visit.isCountedAsMarked() && a.isSentCompact(visit, packet)))
+		a.countRequested(tunnelEnd{peer: peer, sent: true}, packet, sentMark != nil || a.isSentCompact(visit, packet))
 	}
 	if !a.rings.isEmpty() && isCountedAsSent {
 		a.keepFingerprints(tunnelEnd{peer: peer, sent: true}, packet, (sentMark != nil && isValidMark(sentMark)) || a.isSentCompact(visit, packet))

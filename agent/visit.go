@@ -9,7 +9,7 @@ const (
 	flushField    = 1 << 25
 	// With compactField, Visit.tag is the ID of a held visit.
 	compactField = 1 << 26
-	// unclaimedField is set if no trace had claimed that visit when it began. Its mark may be false, so counters take it for unmarked.
+	// unclaimedField is set if no trace had claimed that visit when it began. Its mark may be false, so the counters of arrivals take it for unmarked.
 	unclaimedField = 1 << 27
 )
 

@@ -148,10 +148,11 @@ func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime, tra
 	if err != nil {
 		return err
 	}
-	epoch.addClockSample(&pb.ClockSample{
+	sample := &pb.ClockSample{
 		RequestTime: status.GetRequestTime(), ReceiveTime: status.GetReceiveTime(),
 		ReplyTime: status.GetReplyTime(), ResponseTime: int64(responseTime),
-	})
+	}
+	epoch.addClockSample(sample)
 	epoch.addSamplerReadings(status)
 	epoch.hasFingerprints = status.GetHasFingerprints()
 	epoch.facts.AgentStartTime, epoch.facts.DatapathUptime = status.GetAgentStartTime(), status.GetDatapathUptime()
@@ -174,6 +175,10 @@ func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime, tra
 		if ended.end = described; described.ArmedSince != nil && !ended.facts.GetConfirmed() {
 			ended.facts.Confirmed, ended.facts.ArmedSince, ended.facts.UnarmedSince = true, described.GetArmedSince(), described.GetUnarmedSince()
 			ended.facts.AgentStartTime, ended.facts.UnarmedUntil = status.GetAgentStartTime(), nil
+		}
+		if described.ArmedSince != nil {
+			// The epoch has ended with its lease, so it is of this agent and has its clock.
+			ended.addClockSample(sample)
 		}
 		ended.checkCompleteness()
 	}
