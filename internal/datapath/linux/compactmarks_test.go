@@ -172,9 +172,13 @@ func (c *collector) claimFlow(tuple flow.Tuple) {
 	c.receiveUntil(func() bool { return len(c.status.GetClaims()) > 0 })
 }
 
+func (o *overlay) getFlow(protocol flow.Protocol) flow.Tuple {
+	return flow.Tuple{Protocol: protocol, Source: o.getGuestAddress(0, false), SourcePort: 4000, Destination: o.getGuestAddress(1, false), DestinationPort: 5000}
+}
+
 // traceFlow connects the guests, and grants markCount marks to that flow.
 func (o *overlay) traceFlow(t testing.TB, protocol flow.Protocol, markCount uint32) (client, server net.Conn) {
-	tuple := flow.Tuple{Protocol: protocol, Source: o.getGuestAddress(0, false), SourcePort: 4000, Destination: o.getGuestAddress(1, false), DestinationPort: 5000}
+	tuple := o.getFlow(protocol)
 	client, server = connectAddresses(t, o.getEnds(), protocol, netip.AddrPortFrom(tuple.Source, tuple.SourcePort), netip.AddrPortFrom(tuple.Destination, tuple.DestinationPort))
 	for index, c := range o.collectors[1:] {
 		claimed := tuple
@@ -317,16 +321,29 @@ func TestBuffersStayWholeBeforeAShortQueue(t *testing.T) {
 }
 
 // Without an identification, IPv6 datagrams with one payload have one fingerprint.
-func TestEqualPacketsTakeOneCompactMark(t *testing.T) {
+func TestEqualPacketsTakeTheCompactMarkOfOneTrace(t *testing.T) {
+	const markCount = 3
 	o := startOverlay(t, overlayConfig{hasIPv6Guests: true})
-	client, server := o.traceFlow(t, flow.UDP, 2)
-	waitUntil(t, "an equal packet has been passed over", func() bool {
-		transferData(t, client, server, []byte("equal"))
-		o.collectors[0].subscribe()
-		return o.collectors[0].getSampler().GetDatapathUnmarkableCount() > 0
+	client, server := o.traceFlow(t, flow.UDP, markCount)
+	sendEqual := func() { transferData(t, client, server, []byte("equal")) }
+	o.sendUntilMarked(t, markCount, sendEqual)
+	if count := o.collectors[0].countMatchingRecords(pb.EventKind_leave, record.GetHasCompactMark); count != markCount {
+		t.Errorf("%d equal packets left with the compact mark, expected %d", count, markCount)
+	}
+
+	other := connectCollector(t, o.hosts[0].Dial)
+	other.tag++
+	other.subscribe()
+	other.openSampler(o.getFlow(flow.UDP).Selector(), 1, 200)
+	waitUntil(t, "the other trace has passed over an equal packet", func() bool {
+		sendEqual()
+		other.subscribe()
+		return other.getSampler().GetDatapathUnmarkableCount() > 0
 	})
-	o.sendUntilMarked(t, 2, o.newDatagramSender(t, client, server))
-	o.expectFollowedPackets(t, 2)
+	transferData(t, client, server, []byte("different"))
+	if other.fetch(); len(other.records) != 2 || !other.records[1].GetHasCompactMark() || other.records[1].Fingerprint == o.collectors[0].records[1].Fingerprint {
+		t.Errorf("the other trace has the records %v, expected those of the different packet", other.records)
+	}
 }
 
 func TestTunnelThatInheritsItsTTLCarriesNoCompactMark(t *testing.T) {

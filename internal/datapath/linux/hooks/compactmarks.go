@@ -35,10 +35,9 @@ type compactKey struct {
 	SwitchHash, PacketHash uint64
 }
 
-// compactKeyUse reserves a compactKey for the visit with Mark, until ExpiryTime.
+// compactKeyUse reserves a compactKey for the packets with one slot.Owner, until ExpiryTime.
 type compactKeyUse struct {
-	ExpiryTime uint64
-	Mark       [mark.Size]byte
+	ExpiryTime, Owner uint64
 }
 
 // IsCompactVisit reports whether the packet of e arrived with a compact mark, so that e.Mark only identifies its visit.
@@ -111,15 +110,28 @@ func (a assembler) makeCompactKey(switchHash, packetHash bpf.Operand) bpf.Memory
 	return key
 }
 
-// reserveCompactKey reserves key for the visit of event, or jumps to refused if an earlier packet has it or the table is full.
-// The reservation covers the packet's time in a qdisc, and confirmCompactMark shortens it.
-func (a assembler) reserveCompactKey(event, key bpf.Memory, refused bpf.Label) {
+// requireFreeKey jumps to taken if key is reserved for another owner at the time of event.
+func (a assembler) requireFreeKey(event, key bpf.Memory, owner bpf.Operand, taken bpf.Label) {
+	a.Block(func(free bpf.Label) {
+		use := bpf.Lookup[compactKeyUse](a.Builder, a.tables.compactKeys, key, free)
+		a.JumpIf(taken, bpf.All(use.Field("Owner").DiffersFrom(owner), use.Field("ExpiryTime").IsAbove(event.Field("Time"))))
+	})
+}
+
+// reserveCompactKey reserves key for the packet of event, which has the slot found. It jumps to refused if another owner has
+// the key, or the table is full. The reservation covers the packet's time in a qdisc, and confirmCompactMark shortens it.
+func (a assembler) reserveCompactKey(event, found, key bpf.Memory, refused bpf.Label) {
 	a.Block(func(reserved bpf.Label) {
 		use := bpf.Declare[compactKeyUse](a.Builder)
 		a.Set(use.Field("ExpiryTime"), event.Field("Time").Add(bpf.Constant(QueueTimeout+mark.CompactKeyLifetime)))
-		a.Copy(use.Field("Mark"), event.Field("Mark"))
-		a.JumpIf(reserved, a.Call(asm.FnMapUpdateElem, bpf.Map(a.tables.compactKeys), key.Address(), use.Address(), bpf.Constant(uint64(ebpf.UpdateNoExist))).Is(0))
-		a.Jump(refused)
+		a.Set(use.Field("Owner"), found.Field("Owner"))
+		isStored := func(flags ebpf.MapUpdateFlags) bpf.Condition {
+			return a.Call(asm.FnMapUpdateElem, bpf.Map(a.tables.compactKeys), key.Address(), use.Address(), bpf.Constant(uint64(flags))).Is(0)
+		}
+		// Of two owners that find a key free at once, only one adds it.
+		a.JumpIf(reserved, isStored(ebpf.UpdateNoExist))
+		a.requireFreeKey(event, key, use.Field("Owner"), refused)
+		a.JumpIf(refused, bpf.Not(isStored(ebpf.UpdateExist)))
 	})
 }
 
@@ -133,32 +145,34 @@ func (a assembler) sendCompactMark(p *parser, event, found bpf.Memory) {
 		a.setFingerprint(p, event)
 		a.JumpIf(end, event.Field("Fingerprint").Is(0))
 		a.Block(func(bpf.Label) {
-			a.reserveCompactKey(event, a.makeCompactKey(switchHash, a.hashPacket(event)), end)
+			a.reserveCompactKey(event, found, a.makeCompactKey(switchHash, a.hashPacket(event)), end)
 		})
 		a.setOuterLifetime(p, event, bpf.Constant(mark.CompactTTL))
 		a.JumpIf(end, found.Field("PortPacketHash").Is(0))
-		a.reserveCompactKey(event, a.makeCompactKey(bpf.Constant(anySwitch), found.Field("PortPacketHash")), end)
+		a.reserveCompactKey(event, found, a.makeCompactKey(bpf.Constant(anySwitch), found.Field("PortPacketHash")), end)
 	})
 }
 
-// requireNewFingerprint jumps to repeated if a packet from a port with the Fingerprint of event has lately left with a compact
-// mark. This one would probably have to leave without.
-func (a assembler) requireNewFingerprint(event bpf.Memory, repeated bpf.Label) {
-	a.Block(func(isNew bpf.Label) {
-		bpf.Lookup[compactKeyUse](a.Builder, a.tables.compactKeys, a.makeCompactKey(bpf.Constant(anySwitch), a.hashPacket(event)), isNew)
-		a.Jump(repeated)
+// requireFreePortKey jumps to taken if a packet from a port that equals that of event has lately left with the compact mark of
+// another trace than that of the sampler chosen. This one would probably have to leave without.
+func (a assembler) requireFreePortKey(event, chosen bpf.Memory, taken bpf.Label) {
+	a.Block(func(bpf.Label) {
+		a.requireFreeKey(event, a.makeCompactKey(bpf.Constant(anySwitch), a.hashPacket(event)), getTagOwner(chosen.Field("TagField")), taken)
 	})
 }
 
-// confirmCompactMark sets the HasCompactMark of event, a marked packet on its way to a driver, if sendCompactMark has marked it.
-func (a assembler) confirmCompactMark(event bpf.Memory) {
+// getTagOwner returns the slot.Owner for the tag field of a mark.
+func getTagOwner(tagField bpf.Memory) bpf.Value {
+	return bpf.As[uint32](tagField, 0).ShiftLeft(32).Or(bpf.As[uint32](tagField, 4))
+}
+
+// confirmCompactMark sets the HasCompactMark of event, which has the slot found and is on its way to a driver, if sendCompactMark has marked it.
+func (a assembler) confirmCompactMark(event, found bpf.Memory) {
 	a.Block(func(end bpf.Label) {
 		a.JumpIf(end, event.Field("OuterLifetime").IsNot(mark.CompactTTL))
 		switchHash := bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), end).Field("SwitchHash")
 		use := bpf.Lookup[compactKeyUse](a.Builder, a.tables.compactKeys, a.makeCompactKey(switchHash, a.hashPacket(event)), end)
-		for _, offset := range []int{0, 8} {
-			a.JumpIf(end, bpf.As[uint64](use.Field("Mark"), offset).DiffersFrom(bpf.As[uint64](event.Field("Mark"), offset)))
-		}
+		a.JumpIf(end, use.Field("Owner").DiffersFrom(found.Field("Owner")))
 		a.Set(use.Field("ExpiryTime"), event.Field("Time").Add(bpf.Constant(mark.CompactKeyLifetime)))
 		a.Set(event.Field("HasCompactMark"), bpf.Constant(1))
 	})
@@ -190,6 +204,7 @@ func (a assembler) followCompactArrival(p *parser, event bpf.Memory) {
 				a.Set(visit.Field("Checksum"), a.FetchAndAdd(a.getGlobal("CompactVisitCount"), bpf.Constant(1)))
 				opened := a.findFreeSlot(event, unfollowed)
 				a.openSlot(event, opened)
+				a.Set(opened.Field("Owner"), a.hashPacket(event))
 				a.addPendingSegment(event, opened)
 			})
 			a.Set(event.Field("HasCompactMark"), bpf.Constant(1))
@@ -231,8 +246,8 @@ func (h *Hooks) CountUnfollowedCompactMarks() uint64 {
 	return atomic.LoadUint64(&h.tables.shared.UnfollowedCompactCount)
 }
 
-// DeleteExpiredCompactKeys lets packets take the compact mark again whose equals had it mark.CompactKeyLifetime before now, which
-// is on CLOCK_MONOTONIC. It is not safe for concurrent use with itself.
+// DeleteExpiredCompactKeys deletes the reservations that have ended before now, which is on CLOCK_MONOTONIC.
+// It is not safe for concurrent use with itself.
 func (h *Hooks) DeleteExpiredCompactKeys(now time.Duration) error {
 	const batchSize = 1 << 10
 	var cursor ebpf.MapBatchCursor

@@ -201,6 +201,9 @@ type slot struct {
 	ExpiryTime, QueuedCopyCount uint64
 	// PortPacketHash is the compactKey.PacketHash with which the packet came from a port, or 0.
 	PortPacketHash uint64
+	// Owner is the tag, or else the compactKey.PacketHash with which the packet arrived. Equal packets take the compact mark only
+	// if they have one owner.
+	Owner uint64
 }
 
 // globals are the variables that the programs read without a lookup. While a count is 0, they skip its table.

@@ -128,7 +128,7 @@ func (a assembler) markPacket(p *parser, event, chosen bpf.Memory, unmarked bpf.
 	slotPointer, reserved := bpf.Declare[uint64](a.Builder), bpf.Declare[uint64](a.Builder)
 	a.Block(func(markable bpf.Label) {
 		a.Block(func(unmarkable bpf.Label) {
-			a.requireNewFingerprint(event, unmarkable)
+			a.requireFreePortKey(event, chosen, unmarkable)
 			a.Set(slotPointer, a.findFreeSlot(event, unmarkable).Address())
 			a.Set(reserved, a.Call(asm.FnRingbufReserve, bpf.Map(a.tables.events), bpf.Constant(event.Size()), bpf.Constant(0)))
 			a.JumpIf(markable, reserved.IsNot(0))

@@ -51,6 +51,7 @@ func (a assembler) openSlot(event, opened bpf.Memory) {
 		a.setExpiryTime(opened, SilenceTimeout)
 		a.Copy(opened.Field("packetIdentity"), event.Field("packetIdentity"))
 		a.Copy(opened.Field("Mark"), event.Field("Mark"))
+		a.Set(opened.Field("Owner"), getTagOwner(bpf.As[encodedMark](event.Field("Mark"), 0).Field("Tag")))
 		next := bpf.As[encodedMark](opened.Field("NextMark"), 0)
 		a.If(bpf.As[encodedMark](event.Field("Mark"), 0).Field("HopIndex").IsNot(mark.MaxHopIndex), func() {
 			a.Copy(next, event.Field("Mark"))

@@ -89,9 +89,9 @@ func (a assembler) buildTransmitStart() {
 				a.Jump(done)
 			})
 			a.Block(func(unmarked bpf.Label) {
-				a.findOwnSlot(event, socketMark, unmarked)
+				found := a.findOwnSlot(event, socketMark, unmarked)
 				a.setTime(event)
-				a.confirmCompactMark(event)
+				a.confirmCompactMark(event, found)
 			})
 			a.endTransmission(otherTransmission)
 			a.startTransmission(plainTransmission, event)
