@@ -307,6 +307,42 @@ func TestCompactMarkFollowsOneSegmentOfEachBuffer(t *testing.T) {
 	}
 }
 
+func TestShaperThatSegmentsABufferDropsTheMarkedSegment(t *testing.T) {
+	const markCount = 200
+	o := startOverlay(t, overlayConfig{})
+	_, err := o.hosts[1].Run(nil, strings.Fields("tc qdisc add dev tap0 root tbf rate 20mbit burst 1600 limit 3100")...)
+	requireSuccess(t, err)
+	tuple := o.getFlow(flow.TCP)
+	tuple.SourcePort = 0
+	o.collectors[0].openSampler(tuple.Selector(), markCount, 200)
+	tuple.Network = conformance.Network
+	o.collectors[1].claimFlow(tuple)
+	// Each new connection starts with a window that overflows the shaper.
+	o.sendUntilMarked(t, markCount, func() { o.sendFirstWindow(t) })
+	receiver := o.collectors[1]
+	dropCount := receiver.countMatchingRecords(pb.EventKind_error, func(logged record) bool { return logged.GetDrop().GetReason() == pb.DropReason_queue_full })
+	if leaveCount := receiver.countRecords(pb.EventKind_leave); dropCount == 0 || dropCount+leaveCount != markCount || receiver.gapCount > 0 {
+		t.Errorf("the receiver has %d gaps, %d leaves and %d drops for a full queue, expected no gap, and some drops among %d outcomes", receiver.gapCount, leaveCount, dropCount, markCount)
+	}
+}
+
+// sendFirstWindow transfers the initial congestion window of a new connection to the destination of getFlow.
+func (o *overlay) sendFirstWindow(t testing.TB) {
+	tuple := o.getFlow(flow.TCP)
+	var listener net.Listener
+	destination := netip.AddrPortFrom(tuple.Destination, tuple.DestinationPort).String()
+	requireSuccess(t, o.getEnds()[1].guest.Do(func() (err error) {
+		listener, err = net.Listen("tcp", destination)
+		return err
+	}))
+	client, err := o.hosts[0].guest.DialTCP(destination)
+	requireSuccess(t, err)
+	server, err := listener.Accept()
+	requireSuccess(t, err)
+	transferData(t, client, server, make([]byte, 9*o.guestMTU))
+	requireSuccess(t, client.Close(), server.Close(), listener.Close())
+}
+
 func TestBuffersStayWholeBeforeAShortQueue(t *testing.T) {
 	t.Parallel()
 	o := buildOverlay(t, overlayConfig{})
@@ -331,9 +367,7 @@ func TestEqualPacketsTakeTheCompactMarkOfOneTrace(t *testing.T) {
 		t.Errorf("%d equal packets left with the compact mark, expected %d", count, markCount)
 	}
 
-	other := connectCollector(t, o.hosts[0].Dial)
-	other.tag++
-	other.subscribe()
+	other := connectCollectorWithTag(t, o.hosts[0].Dial, 2)
 	other.openSampler(o.getFlow(flow.UDP).Selector(), 1, 200)
 	waitUntil(t, "the other trace has passed over an equal packet", func() bool {
 		sendEqual()

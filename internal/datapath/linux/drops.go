@@ -48,6 +48,12 @@ func (d *datapath) addDrop(v *visit, event *hooks.Event, packet *agent.Packet) {
 	if d.isDiscardedCopy(v, event, name) || (event.HasOtherHeader != 0 && !d.isEncapsulated(event)) {
 		return
 	}
+	// A shaper that drops every segment of a buffer first frees that buffer, without a reason.
+	if index := slices.IndexFunc(v.drops, func(held heldDrop) bool {
+		return held.SegmentCount > 1 && event.SegmentCount == 1 && held.InterfaceIndex == event.InterfaceIndex && d.hooks.GetReasonName(held.Reason) == unspecifiedReason
+	}); index >= 0 {
+		v.dropCount, v.drops = v.dropCount-1, slices.Delete(v.drops, index, index+1)
+	}
 	// Below a stacked port, a filter follows the port's qdisc.
 	if v.dropCount++; len(v.stackedCopies) == 0 && (hooks.IsFilterReason(name) || name == meterReason) {
 		v.filteredCount++

@@ -156,7 +156,11 @@ type collector struct {
 }
 
 func connectCollector(t testing.TB, dial func() (net.Conn, error)) *collector {
-	c := &collector{TB: t, tag: 1, records: map[uint32]record{}}
+	return connectCollectorWithTag(t, dial, 1)
+}
+
+func connectCollectorWithTag(t testing.TB, dial func() (net.Conn, error), tag uint64) *collector {
+	c := &collector{TB: t, tag: tag, records: map[uint32]record{}}
 	waitUntil(t, "the agent listens", func() bool {
 		connection, err := dial()
 		c.connection = wire.NewConn(connection)

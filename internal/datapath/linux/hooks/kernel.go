@@ -14,6 +14,8 @@ import (
 type kernelLayout struct {
 	// These are offsets in struct sk_buff.
 	socketMark, tcIndex, device, length, pagedLength, head, data, tail, end, networkHeader, innerTransportHeader, connection, inputIndex, route int
+	// macHeader is another. overwrittenReason is that of a qdisc's drop reason if segmentation writes there, and is 0 otherwise.
+	macHeader, overwrittenReason int
 	// connectionZone is an offset in struct nf_conn, or 0 if the kernel has no zones.
 	connectionZone int
 	// These are offsets in struct dst_entry.
@@ -61,7 +63,24 @@ func loadKernelLayout() (*kernelLayout, error) {
 	if connection := new(btf.Struct); types.TypeByName("nf_conn", &connection) == nil {
 		k.connectionZone, _ = findMember(connection.Members, "zone")
 	}
+	// This is SKB_GSO_CB_OFFSET.
+	const segmentationStateOffset = 32
+	if state := new(btf.Struct); types.TypeByName("tc_skb_cb", &state) == nil {
+		if offset, _ := findMember(state.Members, "drop_reason"); offset == segmentationStateOffset {
+			k.macHeader, k.overwrittenReason = findOffset("sk_buff", "mac_header"), findOffset("sk_buff", "cb")+offset
+		}
+	}
 	return k, err
+}
+
+// findReason returns the number of the drop reason with name, or 0.
+func (k *kernelLayout) findReason(name string) uint32 {
+	for reason, listedName := range k.reasonNames {
+		if listedName == name {
+			return reason
+		}
+	}
+	return 0
 }
 
 // checkTunnelFlags refuses a kernel on which bpf_skb_get_tunnel_key would fail for each packet, which the verifier does not

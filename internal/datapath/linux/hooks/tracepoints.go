@@ -175,31 +175,44 @@ func (a assembler) buildDrop() {
 		a.Set(a.findFlowCounter(a.takeTransmission(stackedTransmission, done), done).Field("HasStackedDrop"), bpf.Constant(1))
 	})
 	a.endTransmission(otherTransmission)
-	a.reportMarkedDrop()
-	a.countEgressDrop()
+	reason := a.readDropReason()
+	a.reportMarkedDrop(reason)
+	a.countEgressDrop(reason)
 	a.Return(0)
 }
 
-// hasDropReason reports whether isListed holds for the name of the reason that is the third argument of kfree_skb.
-func (a assembler) hasDropReason(isListed func(name string) bool) bpf.Condition {
+// readDropReason returns the third argument of kfree_skb. A qdisc keeps the reason in skb->cb, and on Linux 7.3 segmentation
+// overwrites it there with the offset of the MAC header. A segment that a shaper drops then has that offset for its reason.
+func (a assembler) readDropReason() bpf.Memory {
+	reason := a.Save(getArgument(2).Mask(math.MaxUint32))
+	if k := a.kernel; k.overwrittenReason != 0 {
+		a.If(bpf.All(reason.Equals(getBufferField[uint16](k.macHeader)), reason.Equals(getBufferField[uint32](k.overwrittenReason))), func() {
+			a.Set(reason, bpf.Constant(k.findReason("QDISC_DROP")))
+		})
+	}
+	return reason
+}
+
+// hasDropReason reports whether isListed holds for the name of actualReason.
+func (a assembler) hasDropReason(actualReason bpf.Memory, isListed func(name string) bool) bpf.Condition {
 	var conditions []bpf.Condition
 	for _, reason := range slices.Sorted(maps.Keys(a.kernel.reasonNames)) {
 		if isListed(a.kernel.reasonNames[reason]) {
-			conditions = append(conditions, getArgument(2).Mask(math.MaxUint32).Equals(bpf.Constant(reason)))
+			conditions = append(conditions, actualReason.Equals(bpf.Constant(reason)))
 		}
 	}
 	return bpf.Any(conditions...)
 }
 
 // countEgressDrop counts a packet that was dropped after the egress program.
-func (a assembler) countEgressDrop() {
+func (a assembler) countEgressDrop(reason bpf.Memory) {
 	a.Block(func(done bpf.Label) {
 		// A driver that drops a packet may still report success.
 		a.Block(func(notInDriver bpf.Label) {
 			a.countQueueDrop(a.takeTransmission(plainTransmission, notInDriver))
 			a.Jump(done)
 		})
-		a.JumpIf(done, a.getGlobal("FlowCounterCount").Is(0), bpf.Not(a.hasDropReason(isEgressReason)))
+		a.JumpIf(done, a.getGlobal("FlowCounterCount").Is(0), bpf.Not(a.hasDropReason(reason, isEgressReason)))
 		a.countQueueDrop(a.readLeavingPacket(getBufferField[uint64](a.kernel.device), done))
 	})
 }
@@ -260,7 +273,7 @@ func (a assembler) buildUpcall() {
 }
 
 // reportMarkedDrop reports the drop of a marked packet.
-func (a assembler) reportMarkedDrop() {
+func (a assembler) reportMarkedDrop(reason bpf.Memory) {
 	a.Block(func(done bpf.Label) {
 		socketMark, device := a.getTracedSocketMark(), getBufferField[uint64](a.kernel.device)
 		a.JumpIf(done, bpf.Not(a.isFollowed(socketMark)), bpf.Not(a.isInNamespace(device)))
@@ -276,9 +289,9 @@ func (a assembler) reportMarkedDrop() {
 		a.Set(event.Field("HasNoCarrier"), bpf.At[uint64](device, a.kernel.deviceState).ShiftRight(noCarrierBit).Mask(1))
 		a.Set(event.Field("MTU"), bpf.At[uint32](device, a.kernel.deviceMTU))
 		a.readRoute(event)
-		a.Set(event.Field("Reason"), getArgument(2))
-		a.IfElse(a.hasDropReason(isIgnoredFrameReason), func() { a.Set(event.Field("IsIgnoredFrame"), bpf.Constant(1)) }, func() {
-			a.If(bpf.Any(found.Field("QueuedCopyCount").Is(0), bpf.Not(a.hasDropReason(IsFilterReason))), func() { a.releaseSlot(event) })
+		a.Set(event.Field("Reason"), reason)
+		a.IfElse(a.hasDropReason(reason, isIgnoredFrameReason), func() { a.Set(event.Field("IsIgnoredFrame"), bpf.Constant(1)) }, func() {
+			a.If(bpf.Any(found.Field("QueuedCopyCount").Is(0), bpf.Not(a.hasDropReason(reason, IsFilterReason))), func() { a.releaseSlot(event) })
 		})
 		a.setTime(event)
 		a.reportEvent(event, Dropped)
