@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/curiocloud/hoptrace/internal/testutil/apitest"
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -104,6 +105,40 @@ func TestCreateTraceFailsOverAndCreatesOneTrace(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSuspectedControllerGetsNoCallUntilItHasAnsweredACheck(t *testing.T) {
+	cluster := startCluster(t)
+	var callCount, checkCount atomic.Int64
+	var isPaused atomic.Bool
+	isPaused.Store(true)
+	cluster.setBehavior(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/GetTrace") {
+			callCount.Add(1)
+		} else {
+			checkCount.Add(1)
+		}
+		if isPaused.Load() {
+			<-request.Context().Done()
+		} else {
+			next.ServeHTTP(writer, request)
+		}
+	}, 0)
+	cluster.config.FailoverDelay = time.Second
+	client := cluster.connect(t)
+	callUntil := func(description string, count *atomic.Int64) {
+		client.endpoints[0].suspectedUntil.Store(new(time.Now()))
+		testrequire.WaitUntil(t, time.Minute, description, func() bool {
+			_, err := client.GetTrace(newContext(t), "denied", false)
+			testrequire.NoError(t, err)
+			return count.Load() > 0
+		})
+	}
+	if callUntil("the paused controller is checked", &checkCount); callCount.Load() > 0 {
+		t.Errorf("the paused controller got %d calls, expected none", callCount.Load())
+	}
+	isPaused.Store(false)
+	callUntil("the resumed controller gets a call", &callCount)
 }
 
 func TestSlowControllersStillAnswer(t *testing.T) {

@@ -16,13 +16,15 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/curiocloud/hoptrace/internal/util/contexttime"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 const (
 	attemptTimeout = 10 * time.Second
-	// suspicionPeriod is the interval at which one call tests a controller that failed.
+	// suspicionPeriod is the interval at which a controller that failed is checked.
 	suspicionPeriod = 3 * time.Second
 	minBackoff      = 25 * time.Millisecond
 	maxBackoff      = 400 * time.Millisecond
@@ -48,18 +50,32 @@ type endpoint struct {
 
 func (e *endpoint) markSuspected() { e.suspectedUntil.Store(new(time.Now().Add(suspicionPeriod))) }
 
-// pickEndpoint rotates over the controllers that are not suspected. A suspected one gets one call a suspicionPeriod.
+// pickEndpoint rotates over the controllers that are not suspected. It starts the check of a suspected one that is due.
 func (c *Client) pickEndpoint() *endpoint {
 	start := int(c.callCount.Add(1) % uint32(len(c.endpoints)))
 	for offset := range c.endpoints {
 		candidate := c.endpoints[(start+offset)%len(c.endpoints)]
 		until := candidate.suspectedUntil.Load()
-		if until == nil || time.Now().After(*until) &&
-			candidate.suspectedUntil.CompareAndSwap(until, new(time.Now().Add(suspicionPeriod))) {
+		if until == nil {
 			return candidate
+		}
+		if time.Now().After(*until) && candidate.suspectedUntil.CompareAndSwap(until, new(time.Now().Add(suspicionPeriod))) {
+			go candidate.checkRecovery(c.config.FailoverDelay)
 		}
 	}
 	return c.endpoints[start]
+}
+
+// checkRecovery ends the suspicion of e if it reads the store within timeout. A caller's own request would wait for FailoverDelay
+// at a controller that is still silent.
+func (e *endpoint) checkRecovery(timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	// No trace is that old, so the list is empty and is not audited.
+	request := &pb.ListTracesRequest{PageSize: 1, RunningOnly: true, Until: timestamppb.New(time.Unix(1, 0))}
+	if _, err := e.health.ListTraces(ctx, connect.NewRequest(request)); isAnswer(err) {
+		e.suspectedUntil.Store(nil)
+	}
 }
 
 // pickAlternative returns the next controller after previous that is not in busy, preferring one that is not
