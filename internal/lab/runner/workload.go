@@ -43,7 +43,8 @@ type workload struct {
 	// readers has one client for each controller.
 	readers []*client.Client
 	// callers has the client of each of the scenario's callers by name.
-	callers map[string]*client.Client
+	callers     map[string]*client.Client
+	bulkCallers bulkCallers
 	// finalReadDeadline is gracePeriod after the last final read that was answered, in lab time.
 	finalReadDeadline atomic.Int64
 
@@ -110,6 +111,7 @@ func (w *workload) getCaller(planned *topology.Trace) *client.Client {
 func (w *workload) submitTraces() {
 	ctx, cancel := context.WithCancel(w.ctx)
 	defer cancel()
+	defer w.bulkCallers.close()
 	for _, reader := range w.readers {
 		w.repeat(ctx, time.Duration(float64(time.Second)/w.options.Scenario.Clients.ReadsPerSecond), func() { w.readRecentTrace(ctx, reader) })
 	}
@@ -156,7 +158,7 @@ func (w *workload) driveJudgedTrace(index int) {
 		defer w.stateMutex.Unlock()
 		w.traceIDs[index], w.events = traceID, append(w.events, index)
 	}
-	decided := w.driveTrace(ctx, w.judgedTraces[index], record.Request, record.IdempotencyKey, noteEvent)
+	decided := w.driveTrace(ctx, singleCaller{w.getCaller(w.judgedTraces[index])}, w.judgedTraces[index], record.Request, record.IdempotencyKey, noteEvent)
 	if decided == nil {
 		return
 	}
@@ -169,7 +171,11 @@ func (w *workload) driveJudgedTrace(index int) {
 
 func (w *workload) driveUnjudgedTrace(planned *topology.Trace) {
 	record := history.UnjudgedTrace{SubmitTime: w.getTime()}
-	decided := w.driveTrace(w.ctx, planned, planned.BuildRequest(), client.NewIdempotencyKey(), func(string) { record.AcknowledgementTime = w.getTime() })
+	var caller traceCaller = singleCaller{w.getCaller(planned)}
+	if w.options.Scenario.Clients.UsesBulk {
+		caller = w.bulkCallers.getCaller(w.ctx, w.getCaller(planned))
+	}
+	decided := w.driveTrace(w.ctx, caller, planned, planned.BuildRequest(), client.NewIdempotencyKey(), func(string) { record.AcknowledgementTime = w.getTime() })
 	if decided != nil {
 		record.VerdictTime, record.Outcome = w.getTime(), decided.GetVerdict().GetOutcome()
 	}
@@ -179,12 +185,12 @@ func (w *workload) driveUnjudgedTrace(planned *topology.Trace) {
 }
 
 // driveTrace submits request, calls onAcknowledged with the trace's ID, and returns the trace with its verdict or nil.
-func (w *workload) driveTrace(ctx context.Context, planned *topology.Trace, request *pb.TraceRequest, idempotencyKey string, onAcknowledged func(string)) *pb.Trace {
-	config, caller := &planned.Flow.Group.Trace, w.getCaller(planned)
+func (w *workload) driveTrace(ctx context.Context, caller traceCaller, planned *topology.Trace, request *pb.TraceRequest, idempotencyKey string, onAcknowledged func(string)) *pb.Trace {
+	config := &planned.Flow.Group.Trace
 	defer w.finishTrace(planned.Flow)
 	createContext, cancelCreate := context.WithTimeout(ctx, w.computeTimeout(config.Deadline))
 	defer cancelCreate()
-	created, err := caller.CreateTraceWithUnusedKey(createContext, request, idempotencyKey)
+	created, err := caller.CreateTrace(createContext, request, idempotencyKey, true)
 	if err != nil {
 		if classifyError(err) != history.StatusRefused || !w.options.Scenario.Clients.AllowRefusals {
 			w.addProblem("%s was not acknowledged: %v", planned.Name, err)
@@ -201,11 +207,11 @@ func (w *workload) driveTrace(ctx context.Context, planned *topology.Trace, requ
 	if config.CancelAfter != 0 {
 		w.background.Go(func() {
 			if w.sleepUntil(ctx, planned.SubmitTime+config.CancelAfter) {
-				_, _ = caller.CancelTrace(ctx, created.GetId()) // The history has the result.
+				_, _ = w.getCaller(planned).CancelTrace(ctx, created.GetId()) // The history has the result.
 			}
 		})
 	}
-	decided, err := caller.WaitForVerdict(ctx, created.GetId(), false)
+	decided, err := caller.WaitForVerdict(ctx, created)
 	if err != nil {
 		return nil // The checker reports the missing verdict.
 	}

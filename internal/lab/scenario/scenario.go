@@ -96,8 +96,10 @@ type Clients struct {
 	// ResubmitsAtEnd submits each trace again with its idempotency key after the final reads.
 	ResubmitsAtEnd bool `yaml:"resubmits_at_end"`
 	// JudgedShare of the traces are judged against the ledger. Of the others the lab keeps only the outcome and the waits.
-	JudgedShare float64  `yaml:"judged_share"`
-	Callers     []Caller `yaml:"callers"`
+	JudgedShare float64 `yaml:"judged_share"`
+	// UsesBulk submits the traces that are not judged with CreateTraces, and takes their verdicts from WatchVerdicts.
+	UsesBulk bool     `yaml:"bulk"`
+	Callers  []Caller `yaml:"callers"`
 }
 
 // Defaults holds the values of the keys that a flow group leaves out.
