@@ -29,7 +29,7 @@ func newInventoryCommand() *cobra.Command {
 		newImportCommand(), newImportOVNCommand(), newExportCommand(),
 		withInventory(&cobra.Command{Use: "get VM", Short: "Print a VM's NICs", Args: cobra.ExactArgs(1)}, printVM),
 		newParentCommand("update", "Add or change one entry", newUpdateNICCommand(), newUpdateSwitchCommand(), newUpdateNetworkCommand()),
-		newParentCommand("remove", "Remove one entry",
+		newParentCommand("remove", "Remove one entry, or those of a source", newRemoveSourceCommand(),
 			newRemoveCommand("nic VM NIC", func(names []string) *pb.InventoryEntries {
 				return &pb.InventoryEntries{Nics: []*pb.NIC{{Vm: names[0], Name: names[1]}}}
 			}),
@@ -117,6 +117,11 @@ func (s *session) updateNIC(service inventoryService, nic *pb.NIC, isGiven func(
 		if !isGiven(name) {
 			keepExisting()
 		}
+	}
+	// A NIC that is its own gateway stays so when it moves.
+	nic.GatewayIds = slices.Clone(existing.GetGatewayIds())
+	if index := slices.Index(nic.GetGatewayIds(), existing.GetSwitchId()); index >= 0 {
+		nic.GatewayIds[index] = nic.GetSwitchId()
 	}
 	request := &pb.UpdateInventoryRequest{
 		Put: &pb.InventoryEntries{Nics: []*pb.NIC{nic}}, ExpectedNics: []*pb.NIC{cmp.Or(existing, &pb.NIC{Vm: nic.GetVm(), Name: nic.GetName()})},

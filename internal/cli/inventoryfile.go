@@ -21,10 +21,10 @@ import (
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import FILE",
-		Short: "Replace the whole inventory from a CSV or JSON Lines file; - reads standard input",
+		Short: "Replace the entries of a source from a CSV or JSON Lines file; - reads standard input",
 		Args:  cobra.ExactArgs(1),
 	}
-	options := addImportFlags(command)
+	options := addImportFlags(command, "the `name` of the source of each entry that has no import_source (default: the source without a name)")
 	return withInventory(command, func(s *session, service inventoryService, arguments []string) error {
 		file, err := s.openInput(arguments[0])
 		if err != nil {
@@ -45,13 +45,41 @@ func newImportCommand() *cobra.Command {
 	})
 }
 
-type importOptions struct{ isDryRun, allowsRemoval bool }
+type importOptions struct {
+	source                  string
+	isDryRun, allowsRemoval bool
+	// replacedSource is as in pb.ImportInventoryRequest.
+	replacedSource *string
+}
 
-func addImportFlags(command *cobra.Command) *importOptions {
+func addImportFlags(command *cobra.Command, sourceUsage string) *importOptions {
 	options := &importOptions{}
+	command.Flags().StringVar(&options.source, "source", "", sourceUsage)
 	command.Flags().BoolVar(&options.isDryRun, "dry-run", false, "check the entries and count what would change, without importing them")
-	command.Flags().BoolVar(&options.allowsRemoval, "allow-removal", false, "import even if that removes more than 10% of the switches, networks or NICs, and more than one or the last")
+	command.Flags().BoolVar(&options.allowsRemoval, "allow-removal", false, "import even if that removes more than 10% of the source's switches, networks or NICs, and more than one or the last, or replaces an entry of another source")
 	return options
+}
+
+func newRemoveSourceCommand() *cobra.Command {
+	command := &cobra.Command{Use: "source SOURCE", Short: "Remove all entries of a source; \"\" is the source without a name", Args: cobra.ExactArgs(1)}
+	options := &importOptions{allowsRemoval: true}
+	command.Flags().BoolVar(&options.isDryRun, "dry-run", false, "count the entries, without removing them")
+	return withInventory(command, func(s *session, service inventoryService, arguments []string) error {
+		options.replacedSource = &arguments[0]
+		return s.importInventory(service, options, readBatches(nil))
+	})
+}
+
+// readBatches returns the readBatch of importInventory for batches. It begins with an empty one, because an import has at least one message.
+func readBatches(batches []*pb.InventoryEntries) func() (*pb.InventoryEntries, error) {
+	batches = append([]*pb.InventoryEntries{{}}, batches...)
+	return func() (batch *pb.InventoryEntries, err error) {
+		if len(batches) == 0 {
+			return nil, io.EOF
+		}
+		batch, batches = batches[0], batches[1:]
+		return batch, nil
+	}
 }
 
 // importInventory imports the results of readBatch up to io.EOF, and prints what has changed.
@@ -64,10 +92,12 @@ func (s *session) importInventory(service inventoryService, options *importOptio
 		if err != nil {
 			return err
 		}
+		inventory.SetDefaultSource(entries, options.source)
 		request := &pb.ImportInventoryRequest{Entries: entries, AllowRemoval: options.allowsRemoval}
 		if options.isDryRun {
 			request = &pb.ImportInventoryRequest{DryRunEntries: entries}
 		}
+		request.ReplacedSource = options.replacedSource
 		if err := stream.Send(request); errors.Is(err, io.EOF) {
 			break // The controller has ended the stream, and CloseAndReceive returns its error.
 		} else if err != nil {

@@ -1,8 +1,8 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
-	"io"
 	"os"
 	"slices"
 	"time"
@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/datapath/ovn"
+	"github.com/curiocloud/hoptrace/internal/storage/inventory"
 	inventorytable "github.com/curiocloud/hoptrace/internal/storage/inventory/table"
 	"github.com/curiocloud/hoptrace/internal/util/contexttime"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -30,25 +31,30 @@ var errImported = errors.New("the inventory has been imported")
 func newImportOVNCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "import-ovn SOUTHBOUND",
-		Short:   "Replace the whole inventory from OVN's southbound database, and optionally follow it",
+		Short:   "Replace the entries of one OVN from its databases, and optionally follow them",
 		Example: "  hoptrace inventory import-ovn tcp:192.0.2.1:6642,tcp:192.0.2.2:6642 --follow",
 		Args:    cobra.ExactArgs(1),
 	}
 	var southbound ovn.Remote
-	options, flags := addImportFlags(command), command.Flags()
+	options, flags := addImportFlags(command, "the `name` of the source of the entries (default: ovn- and the start of the UUID of the table SB_Global's row)"), command.Flags()
 	southbound.AddTLSFlags(flags)
 	agentPort := flags.Uint16("agent-port", 7444, "port of each agent at the tunnel address of its chassis")
-	northboundAddresses := flags.String("ovn-northbound", os.Getenv("OVN_NB_DB"), "`addresses` of the northbound database, which has the dynamic addresses of ports; $OVN_NB_DB is the default")
+	northboundAddresses := flags.String("ovn-northbound", os.Getenv("OVN_NB_DB"), "`addresses` of the northbound database, which has floating IPs and the dynamic addresses of ports; $OVN_NB_DB is the default")
 	follows := flags.Bool("follow", false, "keep running, and apply each change of the database")
 	command.MarkFlagsMutuallyExclusive("follow", "dry-run")
 	return withSession(command, func(s *session, arguments []string) error {
+		if err := inventory.ValidateName("--source", cmp.Or(options.source, "ovn")); err != nil {
+			return markInvalid(err)
+		}
 		southbound.Addresses, southbound.Position = arguments[0], &ovn.ClusterPosition{}
 		northbound := southbound
 		northbound.Addresses, northbound.Position = *northboundAddresses, &ovn.ClusterPosition{}
 		var reportedNotices map[string]bool
 		for hasImported := false; ; {
 			var stored *pb.InventoryEntries
-			err := ovn.FollowInventory(s.ctx, southbound, northbound, *agentPort, func(entries *pb.InventoryEntries) error {
+			err := ovn.FollowInventory(s.ctx, southbound, northbound, *agentPort, func(entries *pb.InventoryEntries, databaseName string) error {
+				options.source = cmp.Or(options.source, databaseName) // The name stays if the database is rebuilt meanwhile.
+				inventory.SetDefaultSource(entries, options.source)
 				reportedNotices = s.printNewNotices(reportedNotices, removeInvalidEntries(entries))
 				if err := s.storeInventory(options, stored, entries); err != nil {
 					return err
@@ -88,14 +94,7 @@ func (s *session) storeInventory(options *importOptions, stored, entries *pb.Inv
 		return err
 	}
 	if stored == nil || changeCount > maxOVNBatchSize {
-		batches := append([]*pb.InventoryEntries{{}}, splitEntries(entries, maxOVNBatchSize)...) // An import has at least one message.
-		return s.importInventory(service, options, func() (batch *pb.InventoryEntries, err error) {
-			if len(batches) == 0 {
-				return nil, io.EOF
-			}
-			batch, batches = batches[0], batches[1:]
-			return batch, nil
-		})
+		return s.importInventory(service, options, readBatches(splitEntries(entries, maxOVNBatchSize)))
 	}
 	for _, update := range splitUpdate(put, remove) {
 		if _, err := service.UpdateInventory(s.ctx, connect.NewRequest(update)); err != nil {

@@ -22,11 +22,16 @@ func removeInvalidEntries(entries *pb.InventoryEntries) (notices []string) {
 		isSwitchSkipped[entry.GetId()] = isSkipped("switch", entry.GetId(), inventory.ValidateSwitch(entry))
 		return isSwitchSkipped[entry.GetId()]
 	})
+	omitSkipped := func(ids []string) []string {
+		return slices.DeleteFunc(ids, func(id string) bool { return isSwitchSkipped[id] })
+	}
 	entries.Networks = slices.DeleteFunc(entries.Networks, func(entry *pb.Network) bool {
+		entry.GatewayIds = omitSkipped(entry.GetGatewayIds())
 		isNetworkSkipped[entry.GetId()] = isSkipped("network", entry.GetId(), inventory.ValidateNetwork(entry))
 		return isNetworkSkipped[entry.GetId()]
 	})
 	entries.Nics = slices.DeleteFunc(entries.Nics, func(entry *pb.NIC) bool {
+		entry.GatewayIds = omitSkipped(entry.GetGatewayIds())
 		err := inventory.NormalizeNIC(entry)
 		if isSwitchSkipped[entry.GetSwitchId()] || isNetworkSkipped[entry.GetNetworkId()] {
 			err = fmt.Errorf("its switch %.300q or its network %.300q is skipped", entry.GetSwitchId(), entry.GetNetworkId())

@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/curiocloud/hoptrace/internal/security/auth"
+	"github.com/curiocloud/hoptrace/internal/storage/inventory"
 	"github.com/curiocloud/hoptrace/internal/storage/inventory/table"
 	"github.com/curiocloud/hoptrace/internal/storage/store"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -21,9 +24,10 @@ const (
 	importRetryDelay = 10 * time.Second
 	// maxRemovedPercent of the switches, networks or NICs may be removed without allow_removal.
 	maxRemovedPercent = 10
+	maxSourceCount    = 1000
 )
 
-// ImportInventory replaces the inventory when the stream ends normally. It needs the admin role.
+// ImportInventory replaces the entries of its sources when the stream ends normally. It needs the admin role.
 func (c *Controller) ImportInventory(
 	ctx context.Context, stream *connect.ClientStream[pb.ImportInventoryRequest],
 ) (*connect.Response[pb.ImportInventoryResponse], error) {
@@ -56,11 +60,22 @@ func (c *Controller) importEntries(ctx context.Context, stream *connect.ClientSt
 	}
 	builder := table.NewBuilder()
 	defer builder.Close()
-	var isDryRun, allowsRemoval bool
+	received := &receivedImport{buckets: &table.Buckets{}, isReplaced: map[string]bool{}}
+	entryCount := 0
 	for stream.Receive() {
 		request := stream.Msg()
-		isDryRun, allowsRemoval = isDryRun || request.GetDryRunEntries() != nil, allowsRemoval || request.GetAllowRemoval()
+		received.isDryRun, received.allowsRemoval = received.isDryRun || request.GetDryRunEntries() != nil, received.allowsRemoval || request.GetAllowRemoval()
+		if request.ReplacedSource != nil {
+			received.isReplaced[request.GetReplacedSource()] = true
+		}
 		for _, entries := range []*pb.InventoryEntries{request.GetEntries(), request.GetDryRunEntries()} {
+			for source := range inventory.IterateSources(entries) {
+				received.isReplaced[*source] = true
+				entryCount++
+			}
+			if len(received.isReplaced) > maxSourceCount {
+				return nil, newInvalidArgument("the import has more than %d sources", maxSourceCount)
+			}
 			if err := builder.AddEntries(entries); err != nil {
 				return nil, err
 			}
@@ -69,47 +84,64 @@ func (c *Controller) importEntries(ctx context.Context, stream *connect.ClientSt
 	if err := stream.Err(); err != nil {
 		return nil, err
 	}
-	buckets, counts, err := builder.Finish()
+	var err error
+	if isOnlyRemoval := entryCount == 0 && len(received.isReplaced) > 0; !isOnlyRemoval {
+		if received.buckets, received.counts, err = builder.Finish(); err != nil {
+			return nil, err
+		}
+	}
+	var response *pb.ImportInventoryResponse
+	err = c.runWithQuorum(ctx, func(ctx context.Context) (err error) {
+		for err = store.ErrMergeOutdated; errors.Is(err, store.ErrMergeOutdated); {
+			response, err = c.applyImport(ctx, received)
+		}
+		return err
+	})
+	return response, err
+}
+
+// receivedImport is a whole stream.
+type receivedImport struct {
+	buckets *table.Buckets
+	counts  table.Counts
+	// isReplaced is set for its sources.
+	isReplaced              map[string]bool
+	isDryRun, allowsRemoval bool
+}
+
+func (c *Controller) applyImport(ctx context.Context, received *receivedImport) (*pb.ImportInventoryResponse, error) {
+	current, err := c.store.ReadInventory(ctx)
 	if err != nil {
 		return nil, err
 	}
-	importBytes, err := store.EstimateImportBytes(buckets)
+	defer current.PinRevision()()
+	merge, err := current.MergeImport(ctx, received.buckets, received.counts, received.isReplaced)
+	if err != nil {
+		return nil, err
+	}
+	defer merge.Close()
+	importBytes, err := store.EstimateImportBytes(merge.Buckets)
 	if err == nil {
 		err = c.store.CheckQuota(importBytes)
 	}
 	if err != nil {
 		return nil, err
 	}
-	var response *pb.ImportInventoryResponse
-	err = c.runWithQuorum(ctx, func(ctx context.Context) (err error) {
-		response, err = c.applyImport(ctx, buckets, counts, isDryRun, allowsRemoval)
-		return err
-	})
-	return response, err
-}
-
-func (c *Controller) applyImport(ctx context.Context, buckets *table.Buckets, counts table.Counts, isDryRun, allowsRemoval bool) (*pb.ImportInventoryResponse, error) {
-	if isDryRun {
-		current, err := c.store.ReadInventory(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return describeImport(ctx, current, buckets, counts)
+	response, err := describeImport(ctx, current, merge, received.counts)
+	if err != nil || received.isDryRun {
+		return response, err
 	}
-	var response *pb.ImportInventoryResponse
-	approve := func(replaced *store.Inventory) (err error) {
-		if response, err = describeImport(ctx, replaced, buckets, counts); err != nil {
-			return err
-		}
-		if response.GetLargeRemoval() != "" && !allowsRemoval {
-			return newError(connect.CodeFailedPrecondition,
-				"the import would remove %s; nothing was imported. If the input is complete, confirm with allow_removal (--allow-removal)", response.GetLargeRemoval())
-		}
-		// Comparing a large inventory takes long.
-		return auth.Reauthenticate(ctx)
+	if response.GetLargeRemoval() != "" && !received.allowsRemoval {
+		return nil, newError(connect.CodeFailedPrecondition,
+			"the import would remove %s; nothing was imported. If the input is complete, confirm with allow_removal (--allow-removal)", response.GetLargeRemoval())
 	}
-	if err := c.store.ImportInventory(ctx, buckets, counts, approve); err != nil {
-		if response != nil && mayHaveWritten(err) {
+	// Comparing a large inventory takes long.
+	if err := auth.Reauthenticate(ctx); err != nil {
+		return nil, err
+	}
+	counts := received.counts
+	if err := c.store.ImportMerge(ctx, current, merge); err != nil {
+		if !errors.Is(err, store.ErrMergeOutdated) && mayHaveWritten(err) {
 			c.config.Audit.RecordUnconfirmed(ctx, auth.EventInventoryImported, slog.Int64("nic_count", counts.NICCount))
 		}
 		return nil, err
@@ -117,35 +149,41 @@ func (c *Controller) applyImport(ctx context.Context, buckets *table.Buckets, co
 	c.config.Audit.Record(ctx, auth.EventInventoryImported,
 		slog.Int64("switch_count", counts.SwitchCount), slog.Int64("network_count", counts.NetworkCount), slog.Int64("nic_count", counts.NICCount),
 		slog.Uint64("removed_switch_count", response.GetSwitches().GetRemovedCount()),
-		slog.Uint64("removed_network_count", response.GetNetworks().GetRemovedCount()), slog.Uint64("removed_nic_count", response.GetNics().GetRemovedCount()))
+		slog.Uint64("removed_network_count", response.GetNetworks().GetRemovedCount()), slog.Uint64("removed_nic_count", response.GetNics().GetRemovedCount()),
+		slog.Any("sources", slices.Sorted(maps.Keys(received.isReplaced))))
 	if _, err := c.store.RemoveUnusedGenerations(ctx, 0); err != nil {
 		c.config.Logger.Warn("the previous inventory is left to the next cleanup", "error", err)
 	}
 	return response, nil
 }
 
-// describeImport compares entries and not only their number, because the file of another cluster may have as many.
-func describeImport(ctx context.Context, current *store.Inventory, buckets *table.Buckets, counts table.Counts) (*pb.ImportInventoryResponse, error) {
-	differences, err := current.Compare(ctx, buckets)
+// describeImport compares entries and not only their number, because the file of another cluster may have as many. counts
+// are those of the import alone.
+func describeImport(ctx context.Context, current *store.Inventory, merge *table.Merge, counts table.Counts) (*pb.ImportInventoryResponse, error) {
+	differences, err := current.Compare(ctx, merge.Buckets)
 	if err != nil {
 		return nil, err
 	}
 	var largeRemovals []string
-	describe := func(kind string, difference table.Difference, currentCount, importedCount int64) *pb.InventoryChange {
+	describe := func(kind string, difference table.Difference, replacedCount, importedCount int64) *pb.InventoryChange {
 		removedCount := difference.RemovedCount
 		// One entry may be much of a small inventory, but its removal is ordinary unless it is the last of its kind.
-		if removedCount*100 > currentCount*maxRemovedPercent && (removedCount > 1 || importedCount == 0) {
-			largeRemovals = append(largeRemovals, fmt.Sprintf("%d of %d %s", removedCount, currentCount, kind))
+		if removedCount*100 > replacedCount*maxRemovedPercent && (removedCount > 1 || importedCount == 0) {
+			largeRemovals = append(largeRemovals, fmt.Sprintf("%d of %d %s", removedCount, replacedCount, kind))
 		}
 		return &pb.InventoryChange{
-			AddedCount: uint64(importedCount - currentCount + removedCount), ChangedCount: uint64(difference.ChangedCount), RemovedCount: uint64(removedCount),
+			AddedCount: uint64(importedCount - replacedCount + removedCount), ChangedCount: uint64(difference.ChangedCount), RemovedCount: uint64(removedCount),
 		}
 	}
+	stored, kept := current.Counts, merge.KeptCounts
 	response := &pb.ImportInventoryResponse{
 		SwitchCount: uint64(counts.SwitchCount), NetworkCount: uint64(counts.NetworkCount), VmCount: uint64(counts.VMCount), NicCount: uint64(counts.NICCount),
-		Switches: describe("switches", differences.Switches, current.Counts.SwitchCount, counts.SwitchCount),
-		Networks: describe("networks", differences.Networks, current.Counts.NetworkCount, counts.NetworkCount),
-		Nics:     describe("NICs", differences.NICs, current.Counts.NICCount, counts.NICCount),
+		Switches: describe("switches", differences.Switches, stored.SwitchCount-kept.SwitchCount, counts.SwitchCount),
+		Networks: describe("networks", differences.Networks, stored.NetworkCount-kept.NetworkCount, counts.NetworkCount),
+		Nics:     describe("NICs", differences.NICs, stored.NICCount-kept.NICCount, counts.NICCount),
+	}
+	if merge.TakenCount > 0 {
+		largeRemovals = append(largeRemovals, fmt.Sprintf("entries of other sources that have the names of its own (%d, such as %s)", merge.TakenCount, merge.FirstTaken))
 	}
 	response.LargeRemoval = strings.Join(largeRemovals, ", ")
 	return response, nil

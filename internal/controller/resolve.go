@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/curiocloud/hoptrace/agent"
@@ -57,6 +58,10 @@ func (l Limits) resolveRequest(ctx context.Context, view *store.Inventory, reque
 	}
 	if err := validateScope(request, nic, network); err != nil {
 		return store.NewTrace{}, err
+	}
+	if len(nic.GetGatewayIds()) > 0 {
+		network = proto.CloneOf(network)
+		network.GatewayIds = nic.GetGatewayIds()
 	}
 	r := &resolver{view: view, filter: request.GetFilter(), nic: nic, network: network, listedSwitchIDs: map[string]bool{}, plan: &pb.TracePlan{
 		PacketCap: request.GetPacketCap(), MarksPerSecond: request.GetMarksPerSecond(), Window: request.GetWindow(), Deadline: request.GetDeadline(),

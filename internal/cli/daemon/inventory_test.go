@@ -12,10 +12,10 @@ import (
 
 // formatFleet returns an inventory with the VMs from firstIndex up to endIndex, as an export writes it but for the order.
 func formatFleet(firstIndex, endIndex int) string {
-	file := "kind,id,agent_address,tenant,router_ids,gateway_ids,vm,name,switch_id,network_id,addresses,public_addresses,failover_group,zone,rack\n" +
-		"switch,hv-1,127.0.0.1:1,,,,,,,,,,,east,r7\nnetwork,net-1,,'=tenant,,hv-1,,,,,,,,,\n"
+	file := "kind,id,agent_address,tenant,router_ids,gateway_ids,vm,name,switch_id,network_id,addresses,public_addresses,failover_group,zone,rack,import_source\n" +
+		"switch,hv-1,127.0.0.1:1,,,,,,,,,,,east,r7,\nnetwork,net-1,,'=tenant,,hv-1,,,,,,,,,,\n"
 	for index := firstIndex; index < endIndex; index++ {
-		file += fmt.Sprintf("nic,,,,,,vm-%d,eth0,hv-1,net-1,10.0.0.%d 2001:db8::%d,,,,\n", index, index, index+1)
+		file += fmt.Sprintf("nic,,,,,,vm-%d,eth0,hv-1,net-1,10.0.0.%d 2001:db8::%d,,,,,\n", index, index, index+1)
 	}
 	return file
 }
@@ -69,4 +69,29 @@ func TestImportThatRemovesMuchNeedsConfirmation(t *testing.T) {
 	cluster.run("inventory remove nic vm-7 eth0")
 	cluster.expectText(cluster.readFile("c0.log"),
 		`"event":"inventory_imported","caller":"operator"`, `"removed_nic_count":93`, `"event":"inventory_exported"`, `"put":[],"removed":["nic vm-7/eth0"]`)
+}
+
+func TestImportReplacesOnlyItsOwnSource(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 1)
+	cluster.writeFile("file.csv", formatFleet(0, 100))
+	rename := strings.NewReplacer("hv-1", "hv-2", "net-1", "net-2").Replace
+	cluster.writeFile("west.csv", rename(formatFleet(100, 104)))
+	cluster.run("inventory import file.csv")
+	cluster.expectText(cluster.run("inventory import west.csv --source west"), "Imported 1 switch, 1 network, 4 VMs", "NICs: 4 added, 0 changed, 0 removed.")
+	cluster.run("inventory import file.csv")
+	cluster.run("inventory update nic vm-100 eth0 --addresses 10.9.9.9")
+	cluster.run("inventory export both.csv")
+	cluster.expectText(cluster.readFile("both.csv"), "vm-99,", "vm-100,eth0,hv-2,net-2,10.9.9.9,,,,,west\n")
+
+	// The limit on removals applies to each source.
+	cluster.writeFile("partial.csv", rename(formatFleet(100, 102)))
+	cluster.expectFailure("inventory import partial.csv --source west", "would remove 2 of 4 NICs")
+	cluster.expectFailure("inventory import west.csv --source east", `of source "west"`)
+	cluster.expectText(cluster.run("inventory remove source west"), "NICs: 0 added, 0 changed, 4 removed.")
+	cluster.expectFailure("inventory get vm-100", "not in the inventory")
+	cluster.run("inventory import both.csv")
+	if actual := cluster.run("inventory export"); !slices.Equal(slices.Sorted(strings.Lines(actual)), slices.Sorted(strings.Lines(cluster.readFile("both.csv")))) {
+		t.Errorf("the import of an export gives:\n%s", actual)
+	}
 }

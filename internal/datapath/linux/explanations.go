@@ -15,6 +15,9 @@ import (
 // connectionStates translates hooks.Event.ConnectionState. A packet without a connection is invalid if it was tracked.
 var connectionStates = [...]string{"trk,inv", "trk,est", "trk,rel", "trk,new", "trk,est,rpl", "trk,rel,rpl", "trk,inv", "trk,inv", "trk,new"}
 
+// untrackedState is the hooks.Event.ConnectionState of IP_CT_UNTRACKED.
+const untrackedState = 8
+
 // explanationQueue has the settled visits whose drops OVN must explain. Its servers may not answer for a minute, and only
 // the watermarks of those visits' traces wait for that.
 type explanationQueue struct {
@@ -140,6 +143,7 @@ func (d *datapath) describeOVNPacket(v *visit, held *heldDrop) ovn.Packet {
 		Lifetime: v.arrival.Lifetime, ICMPType: v.arrival.ICMPType, ConnectionState: connectionStates[held.ConnectionState],
 		TrafficClass: v.arrival.TrafficClass, IsFragment: isFragment(&held.packet), IsLaterFragment: held.packet.FragmentOffset != 0,
 		HasConnection: held.ConnectionState != 0, ConnectionZone: held.ConnectionZone, HasCopies: v.hasOVNCopies,
+		IsUntracked: held.ConnectionState == untrackedState,
 	}
 	if packet.ArrivalFlow = v.packet.Flow; packet.IsLaterFragment || v.packet.FragmentOffset != 0 {
 		// One of the two has no ports.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/datapath/agentprocess"
+	"github.com/curiocloud/hoptrace/internal/datapath/linux/hooks"
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/nftrace"
 	"github.com/curiocloud/hoptrace/internal/datapath/ovn"
 )
@@ -23,6 +25,8 @@ type topology struct {
 	peers agentprocess.Peers
 	// ports is indexed by interface name. An interface need not exist.
 	ports map[string]ovn.Port
+	// externalPortError says why the host has no external port although OVN has a provider bridge on it.
+	externalPortError error
 }
 
 func (c *config) readFiles() (read topology, err error) {
@@ -73,7 +77,31 @@ func (d *datapath) readTopology(ctx context.Context) (topology, error) {
 	for _, port := range fromOVN.Ports {
 		read.ports[port.InterfaceName] = port
 	}
+	read.externalPortError = d.config.addExternalPort(read.ports, fromOVN.ProviderInterfaces)
 	return read, nil
+}
+
+// addExternalPort adds the only one of providerInterfaces to ports, unless they have an external port. It returns why it cannot.
+func (c *config) addExternalPort(ports map[string]ovn.Port, providerInterfaces []string) error {
+	hasExternalPort := slices.ContainsFunc(slices.Collect(maps.Values(ports)), func(port ovn.Port) bool { return port.Name == agent.ExternalPortName })
+	providerInterfaces = slices.DeleteFunc(slices.Clone(providerInterfaces), func(name string) bool { return ports[name].Name != "" })
+	switch {
+	case hasExternalPort || len(providerInterfaces) == 0:
+		return nil
+	case len(providerInterfaces) > 1:
+		return fmt.Errorf("the provider bridges have several interfaces (%s), and a switch has one external port", strings.Join(providerInterfaces, ", "))
+	case slices.Contains(c.underlayInterfaces, providerInterfaces[0]):
+		return fmt.Errorf("the provider bridge's interface %s also carries the tunnels", providerInterfaces[0])
+	}
+	link, err := netlink.LinkByName(providerInterfaces[0])
+	if err == nil {
+		err = checkLink(link, hooks.Port)
+	}
+	if err != nil {
+		return fmt.Errorf("the provider bridge's interface %s: %w", providerInterfaces[0], err)
+	}
+	ports[providerInterfaces[0]] = ovn.Port{InterfaceName: providerInterfaces[0], Name: agent.ExternalPortName}
+	return nil
 }
 
 // checkOffload refuses a host whose Open vSwitch offloads its flows, and fails if that cannot be ruled out.

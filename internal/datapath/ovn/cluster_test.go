@@ -60,7 +60,9 @@ func TestInventoryIsReadOnlyFromACurrentServer(t *testing.T) {
 	current := formatStatusRow(true, 9)
 	for name, status := range map[string]string{"paused": "", "isolated": formatStatusRow(false, 9), "stale": formatStatusRow(true, 7)} {
 		southbound := Remote{Addresses: startMember(t, name, status, status) + "," + startMember(t, "current", current, current), Position: &ClusterPosition{"c", 8}}
-		err := FollowInventory(t.Context(), southbound, Remote{}, 7444, func(entries *pb.InventoryEntries) error { return errors.New(entries.GetSwitches()[0].GetId()) })
+		err := FollowInventory(t.Context(), southbound, Remote{}, 7444, func(entries *pb.InventoryEntries, _ string) error {
+			return errors.New(entries.GetSwitches()[0].GetId())
+		})
 		if err.Error() != "current" {
 			t.Errorf("the first server is %s: the result is %q, expected the chassis of the second", name, err)
 		}
@@ -71,7 +73,7 @@ func TestFollowingEndsWhenTheServerLosesItsCluster(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	southbound := Remote{Addresses: startMember(t, "hv1", formatStatusRow(true, 9), formatStatusRow(false, 9))}
-	if err := FollowInventory(ctx, southbound, Remote{}, 7444, func(*pb.InventoryEntries) error { return nil }); !strings.Contains(err.Error(), "not connected to its cluster") {
+	if err := FollowInventory(ctx, southbound, Remote{}, 7444, func(_ *pb.InventoryEntries, _ string) error { return nil }); !strings.Contains(err.Error(), "not connected to its cluster") {
 		t.Errorf("error = %v, expected the loss of the cluster", err)
 	}
 }

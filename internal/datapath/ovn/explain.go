@@ -1,6 +1,7 @@
 package ovn
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -55,6 +56,8 @@ type Packet struct {
 	// With HasConnection, that is the state in ConnectionZone. Those in the zones that the packet passed before are unknown.
 	HasConnection  bool
 	ConnectionZone uint16
+	// IsUntracked is set if the packet's connection had been cleared.
+	IsUntracked bool
 	// HasCopies is set if the host may have copied the packet to several ports or tunnels. It need not have been dropped.
 	HasCopies bool
 	// hash, unless it is 0, selects the backend of a load balancer.
@@ -402,7 +405,7 @@ func (e *Explainer) tracePacket(ctx context.Context, state *localState, packet *
 		return "", fmt.Errorf("connect to ovs-vswitchd: %w", err)
 	}
 	defer c.close()
-	arguments := []json.RawMessage{encode(state.bridgeName), encode(formatFlow(packet, input.PortNumber.getFirst()))}
+	arguments := []json.RawMessage{encode(cmp.Or(state.mapProviderInterfaces()[input.Name], state.bridgeName)), encode(formatFlow(packet, input.PortNumber.getFirst()))}
 	for _, connectionState := range connectionStates {
 		arguments = append(arguments, encode("--ct-next"), encode(connectionState))
 	}

@@ -24,10 +24,13 @@ type Host struct {
 // localState is the content of the host's own database.
 type localState struct {
 	chassisName, bridgeName string
-	southbound              Remote
+	// bridgeMappings is external_ids:ovn-bridge-mappings.
+	bridgeMappings string
+	southbound     Remote
 	// interfaces are sorted by name.
 	interfaces []switchInterface
 	ports      []bridgePort
+	bridges    []bridge
 }
 
 func (h *Host) readLocalState(ctx context.Context) (*localState, error) {
@@ -49,6 +52,7 @@ func (h *Host) readLocalState(ctx context.Context) (*localState, error) {
 	}
 	externalIDs := settings[0].ExternalIDs
 	state := &localState{chassisName: externalIDs["system-id"], bridgeName: cmp.Or(externalIDs["ovn-bridge"], "br-int"), southbound: h.Southbound, interfaces: interfaces, ports: ports}
+	state.bridges, state.bridgeMappings = bridges, externalIDs["ovn-bridge-mappings"]
 	state.southbound.Addresses = shuffleAddresses(externalIDs["ovn-remote"], state.chassisName)
 	if err := settings[0].checkOffload(); err != nil {
 		return nil, err

@@ -44,21 +44,34 @@ type replica struct {
 	chassis        table[chassis]
 	encapsulations table[encapsulation]
 	datapaths      table[datapathBinding]
-	ports          table[portBinding]
-	// switchPorts is from the northbound database.
-	switchPorts table[switchPort]
+	ports          table[followedBinding]
+	standbyGroups  table[standbyGroup]
+	standbyChassis table[standbyChassis]
+	settings       table[globalSettings]
+	// These are from the northbound database.
+	switchPorts  table[switchPort]
+	routers      table[logicalRouter]
+	translations table[addressTranslation]
 }
 
 func newReplica() *replica {
-	return &replica{table[chassis]{}, table[encapsulation]{}, table[datapathBinding]{}, table[portBinding]{}, table[switchPort]{}}
+	return &replica{
+		table[chassis]{}, table[encapsulation]{}, table[datapathBinding]{}, table[followedBinding]{}, table[standbyGroup]{}, table[standbyChassis]{}, table[globalSettings]{},
+		table[switchPort]{}, table[logicalRouter]{}, table[addressTranslation]{},
+	}
 }
 
 type replicaUpdate struct {
-	Chassis        tableUpdate[chassis]         `json:"Chassis"`
-	Encapsulations tableUpdate[encapsulation]   `json:"Encap"`
-	Datapaths      tableUpdate[datapathBinding] `json:"Datapath_Binding"`
-	Ports          tableUpdate[portBinding]     `json:"Port_Binding"`
-	SwitchPorts    tableUpdate[switchPort]      `json:"Logical_Switch_Port"`
+	Chassis        tableUpdate[chassis]            `json:"Chassis"`
+	Encapsulations tableUpdate[encapsulation]      `json:"Encap"`
+	Datapaths      tableUpdate[datapathBinding]    `json:"Datapath_Binding"`
+	Ports          tableUpdate[followedBinding]    `json:"Port_Binding"`
+	StandbyGroups  tableUpdate[standbyGroup]       `json:"HA_Chassis_Group"`
+	StandbyChassis tableUpdate[standbyChassis]     `json:"HA_Chassis"`
+	Settings       tableUpdate[globalSettings]     `json:"SB_Global"`
+	Routers        tableUpdate[logicalRouter]      `json:"Logical_Router"`
+	Translations   tableUpdate[addressTranslation] `json:"NAT"`
+	SwitchPorts    tableUpdate[switchPort]         `json:"Logical_Switch_Port"`
 }
 
 func (r *replica) apply(update replicaUpdate) {
@@ -66,13 +79,26 @@ func (r *replica) apply(update replicaUpdate) {
 	r.encapsulations.apply(update.Encapsulations)
 	r.datapaths.apply(update.Datapaths)
 	r.ports.apply(update.Ports)
+	r.standbyGroups.apply(update.StandbyGroups)
+	r.standbyChassis.apply(update.StandbyChassis)
+	r.settings.apply(update.Settings)
 	r.switchPorts.apply(update.SwitchPorts)
+	r.routers.apply(update.Routers)
+	r.translations.apply(update.Translations)
 }
 
-// FollowInventory calls handle with the whole inventory, and again after the database has changed. Changes during a
+// getDatabaseName returns a name that all servers and relays of one southbound database share.
+func (r *replica) getDatabaseName() string {
+	for id := range r.settings {
+		return fmt.Sprintf("ovn-%.8s", id)
+	}
+	return "ovn"
+}
+
+// FollowInventory calls handle with the whole inventory and a name of the database, and again after the database has changed. Changes during a
 // call are passed together. It returns the first error of handle or of the connection. A chassis has its agent at
-// agentPort of its tunnel address. northbound may have no addresses, and is read only once a port has dynamic addresses.
-func FollowInventory(ctx context.Context, southbound, northbound Remote, agentPort uint16, handle func(*pb.InventoryEntries) error) error {
+// agentPort of its tunnel address. northbound may have no addresses, and is read only once there is a dynamic address or a gateway.
+func FollowInventory(ctx context.Context, southbound, northbound Remote, agentPort uint16, handle func(entries *pb.InventoryEntries, databaseName string) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var mutex sync.Mutex // Guards state and isRead.
 	state, isRead := newReplica(), map[string]bool{}
@@ -92,7 +118,7 @@ func FollowInventory(ctx context.Context, southbound, northbound Remote, agentPo
 		})
 	}
 	startMonitor(southbound, southboundDatabase, "southbound database")
-	startNorthbound := sync.OnceFunc(func() { startMonitor(northbound, northboundDatabase, "dynamic addresses from the northbound database") })
+	startNorthbound := sync.OnceFunc(func() { startMonitor(northbound, northboundDatabase, "northbound database") })
 	group.Go(func() error {
 		for {
 			select {
@@ -101,11 +127,12 @@ func FollowInventory(ctx context.Context, southbound, northbound Remote, agentPo
 			case <-changed:
 			}
 			mutex.Lock()
-			entries, needsNorthbound := state.buildInventory(agentPort), northbound.Addresses != "" && !isRead[northboundDatabase] && state.hasDynamicAddresses()
+			entries, databaseName := state.buildInventory(agentPort), state.getDatabaseName()
+			needsNorthbound := northbound.Addresses != "" && !isRead[northboundDatabase] && (state.hasDynamicAddresses() || state.hasGatewayPorts())
 			mutex.Unlock()
 			if needsNorthbound {
 				startNorthbound()
-			} else if err := handle(entries); err != nil {
+			} else if err := handle(entries, databaseName); err != nil {
 				return err
 			}
 		}
@@ -123,11 +150,16 @@ func monitorTables(ctx context.Context, remote Remote, database string, apply fu
 	requests := map[string]map[string][]string{}
 	if database == northboundDatabase {
 		addMonitorRequest[switchPort](requests)
+		addMonitorRequest[logicalRouter](requests)
+		addMonitorRequest[addressTranslation](requests)
 	} else {
 		addMonitorRequest[chassis](requests)
 		addMonitorRequest[encapsulation](requests)
 		addMonitorRequest[datapathBinding](requests)
-		addMonitorRequest[portBinding](requests)
+		addMonitorRequest[followedBinding](requests)
+		addMonitorRequest[standbyGroup](requests)
+		addMonitorRequest[standbyChassis](requests)
+		addMonitorRequest[globalSettings](requests)
 	}
 	update, err := call[replicaUpdate](c, "monitor", encode(database), null, encode(requests))
 	if err != nil {
@@ -193,19 +225,24 @@ func (r *replica) buildInventory(agentPort uint16) *pb.InventoryEntries {
 			}
 		}
 	}
+	topology := r.describeTopology(switches)
+	topology.setFailoverGroups(switches)
 	names, dynamicAddresses := r.nameNetworks(), map[string]string{}
 	for _, port := range r.switchPorts {
 		dynamicAddresses[port.Name] = port.DynamicAddresses.getFirst()
 	}
-	for _, port := range slices.SortedFunc(maps.Values(r.ports), func(left, right portBinding) int { return cmp.Compare(left.LogicalPort, right.LogicalPort) }) {
-		switchID, network := r.chassis[port.Chassis.getFirst()].Name, names.getNetwork(port)
+	for _, port := range slices.SortedFunc(maps.Values(r.ports), func(left, right followedBinding) int { return cmp.Compare(left.LogicalPort, right.LogicalPort) }) {
+		switchID, network := r.chassis[port.Chassis.getFirst()].Name, names.getNetwork(port.portBinding)
 		if port.Type != "" || port.Parent.getFirst() != "" || switches[switchID] == nil || network == nil {
 			continue
 		}
 		networkID := network.GetId()
-		networks[networkID] = network
+		if networks[networkID] == nil {
+			networks[networkID], network.GatewayIds = network, topology.listGateways(port.Datapath.getFirst())
+		}
 		nic := &pb.NIC{SwitchId: switchID, NetworkId: networkID, Addresses: port.listAddresses(dynamicAddresses[port.LogicalPort])}
 		nic.Vm, nic.Name = port.getNIC()
+		topology.addPublicAddresses(nic, port)
 		nics[nic.GetVm()+"/"+nic.GetName()] = nic
 	}
 	return &pb.InventoryEntries{Switches: listByKey(switches), Networks: listByKey(networks), Nics: listByKey(nics)}

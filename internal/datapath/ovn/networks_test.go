@@ -12,10 +12,10 @@ func TestNetworkHasOneTenantAndOneLogicalSwitch(t *testing.T) {
 		state.datapaths[id] = datapathBinding{ExternalIDs: stringMap{"name": name, "logical-switch": "ls" + string(id)}}
 	}
 	for name, port := range map[string][2]string{"a": {"1", "acme"}, "b": {"1", "beta"}, "c": {"1", ""}, "d": {"2", "acme"}, "e": {"3", "beta"}, "f": {"4", ""}, "g": {"4", "acme"}} {
-		state.ports[uuid(name)] = portBinding{
+		state.ports[uuid(name)] = followedBinding{portBinding: portBinding{
 			LogicalPort: name, Chassis: set[uuid]{"c"}, Datapath: set[uuid]{uuid(port[0])}, Addresses: set[string]{"02:00:00:00:00:01 10.0.0.1"},
 			ExternalIDs: stringMap{"neutron:project_id": port[1]},
-		}
+		}}
 	}
 	entries, tenants, actual := state.buildInventory(1), map[string]string{}, map[string]string{}
 	for _, network := range entries.GetNetworks() {

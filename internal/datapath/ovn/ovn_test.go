@@ -93,7 +93,7 @@ func TestInventoryFollowsTheDatabase(t *testing.T) {
 		{fmt.Sprintf(first, "hv3"), ""},
 	}
 	// The first address refuses the connection.
-	err := FollowInventory(t.Context(), Remote{Addresses: s.getAddress() + ".missing, " + s.getAddress()}, Remote{}, 7444, func(entries *pb.InventoryEntries) error {
+	err := FollowInventory(t.Context(), Remote{Addresses: s.getAddress() + ".missing, " + s.getAddress()}, Remote{}, 7444, func(entries *pb.InventoryEntries, _ string) error {
 		step, expected := steps[0], &pb.InventoryEntries{}
 		if err := prototext.Unmarshal([]byte(unchanged+step.expected), expected); err != nil || !proto.Equal(entries, expected) {
 			return fmt.Errorf("the inventory is {%v}, expected {%v}: %w", entries, expected, err)
@@ -112,7 +112,7 @@ func TestInventoryFollowsDynamicAddresses(t *testing.T) {
 	s := startServer(t)
 	remote, missing := Remote{Addresses: s.getAddress()}, Remote{Addresses: s.getAddress() + ".missing"}
 	importWithoutNorthbound := func() error {
-		return FollowInventory(t.Context(), remote, missing, 1, func(*pb.InventoryEntries) error { return context.Canceled })
+		return FollowInventory(t.Context(), remote, missing, 1, func(_ *pb.InventoryEntries, _ string) error { return context.Canceled })
 	}
 	if err := importWithoutNorthbound(); !errors.Is(err, context.Canceled) {
 		t.Errorf("with static addresses the error is %v, expected the inventory", err)
@@ -123,7 +123,7 @@ func TestInventoryFollowsDynamicAddresses(t *testing.T) {
 		t.Errorf("with dynamic addresses the error is %v, expected that of the northbound database", err)
 	}
 	var addresses []string
-	err := FollowInventory(t.Context(), remote, remote, 1, func(entries *pb.InventoryEntries) error {
+	err := FollowInventory(t.Context(), remote, remote, 1, func(entries *pb.InventoryEntries, _ string) error {
 		if addresses = append(addresses, fmt.Sprint(entries.GetNics()[1].GetAddresses())); len(addresses) == 2 {
 			return context.Canceled
 		}
@@ -153,7 +153,7 @@ func TestTLSAcceptsOnlyTheAuthority(t *testing.T) {
 	remote := Remote{"ssl:" + listener.Addr().String(), directories[0] + "/node-key.pem", directories[0] + "/node.pem", directories[0] + "/ca.pem", nil}
 	startServer(t, fmt.Sprintf("--remote=pssl:%d:127.0.0.1", listener.Addr().(*net.TCPAddr).Port), "-p", remote.PrivateKeyFile, "-c", remote.CertificateFile, "-C", remote.AuthorityFile)
 	follow := func() error {
-		return FollowInventory(t.Context(), remote, Remote{}, 1, func(*pb.InventoryEntries) error { return context.Canceled })
+		return FollowInventory(t.Context(), remote, Remote{}, 1, func(_ *pb.InventoryEntries, _ string) error { return context.Canceled })
 	}
 	if err := follow(); !errors.Is(err, context.Canceled) {
 		t.Errorf("with the server's authority the error is %v, expected the inventory", err)

@@ -153,6 +153,22 @@ type (
 		Addresses   set[string] `json:"mac"`
 		ExternalIDs stringMap   `json:"external_ids"`
 	}
+	// followedBinding has the columns that only the inventory needs.
+	followedBinding struct {
+		portBinding
+		Options      stringMap `json:"options"`
+		StandbyGroup set[uuid] `json:"ha_chassis_group"`
+	}
+	standbyGroup struct {
+		Members set[uuid] `json:"ha_chassis"`
+	}
+	standbyChassis struct {
+		Chassis set[uuid] `json:"chassis"`
+	}
+	// globalSettings is read for its ID. Its column does not change with the configuration.
+	globalSettings struct {
+		TLS set[uuid] `json:"ssl"`
+	}
 	logicalFlow struct {
 		// DatapathGroup is set if the flow belongs to several logical switches.
 		DatapathGroup set[uuid] `json:"logical_dp_group"`
@@ -168,6 +184,9 @@ func (chassis) getTable() string         { return "Chassis" }
 func (encapsulation) getTable() string   { return "Encap" }
 func (datapathBinding) getTable() string { return "Datapath_Binding" }
 func (portBinding) getTable() string     { return "Port_Binding" }
+func (standbyGroup) getTable() string    { return "HA_Chassis_Group" }
+func (standbyChassis) getTable() string  { return "HA_Chassis" }
+func (globalSettings) getTable() string  { return "SB_Global" }
 func (logicalFlow) getTable() string     { return "Logical_Flow" }
 
 func (f logicalFlow) getStage() string { return f.ExternalIDs["stage-name"] }
@@ -208,15 +227,28 @@ type (
 		Name             string      `json:"name"`
 		DynamicAddresses set[string] `json:"dynamic_addresses"`
 	}
+	logicalRouter struct {
+		Translations set[uuid] `json:"nat"`
+	}
+	addressTranslation struct {
+		Type            string `json:"type"`
+		ExternalAddress string `json:"external_ip"`
+		LogicalAddress  string `json:"logical_ip"`
+		// With both, the chassis of LogicalPort translates the packets.
+		LogicalPort     set[string] `json:"logical_port"`
+		HardwareAddress set[string] `json:"external_mac"`
+	}
 	portGroup struct {
 		Ports set[uuid] `json:"ports"`
 	}
 )
 
-func (acl) getTable() string           { return "ACL" }
-func (logicalSwitch) getTable() string { return "Logical_Switch" }
-func (switchPort) getTable() string    { return "Logical_Switch_Port" }
-func (portGroup) getTable() string     { return "Port_Group" }
+func (acl) getTable() string                { return "ACL" }
+func (logicalSwitch) getTable() string      { return "Logical_Switch" }
+func (switchPort) getTable() string         { return "Logical_Switch_Port" }
+func (logicalRouter) getTable() string      { return "Logical_Router" }
+func (addressTranslation) getTable() string { return "NAT" }
+func (portGroup) getTable() string          { return "Port_Group" }
 
 // The rows of a host's Open vSwitch.
 type (
@@ -225,14 +257,18 @@ type (
 		OtherConfig stringMap `json:"other_config"`
 	}
 	bridge struct {
-		Name         string `json:"name"`
-		DatapathType string `json:"datapath_type"`
+		Name         string    `json:"name"`
+		DatapathType string    `json:"datapath_type"`
+		Ports        set[uuid] `json:"ports"`
 	}
 	bridgePort struct {
+		UUID        uuid      `json:"_uuid"`
+		Interfaces  set[uuid] `json:"interfaces"`
 		Name        string    `json:"name"`
 		ExternalIDs stringMap `json:"external_ids"`
 	}
 	switchInterface struct {
+		UUID        uuid      `json:"_uuid"`
 		Name        string    `json:"name"`
 		Type        string    `json:"type"`
 		PortNumber  set[int]  `json:"ofport"`

@@ -34,6 +34,8 @@ type Port struct {
 type Topology struct {
 	Ports []Port
 	Peers map[netip.Addr]string
+	// ProviderInterfaces connect the host's provider bridges to the outside. They are sorted.
+	ProviderInterfaces []string
 }
 
 // Reader reads the Topology of a host. Only ReadPortNames may be called concurrently with its other methods.
@@ -75,7 +77,7 @@ func (r *Reader) ReadTopology(ctx context.Context) (Topology, error) {
 	hasExpiredPeers := slices.ContainsFunc(state.interfaces, switchInterface.isFlowBasedTunnel) && time.Since(r.peersTime) > flowBasedPeersLifetime
 	needsPeers := !r.isValid || !arePeersKnown || hasExpiredPeers
 	needsPorts := !r.isValid || !maps.Equal(portVersions, r.portVersions)
-	topology := Topology{Ports: r.topology.Ports, Peers: peers}
+	topology := Topology{Ports: r.topology.Ports, Peers: peers, ProviderInterfaces: slices.Sorted(maps.Keys(state.mapProviderInterfaces()))}
 	if needsPeers || needsPorts {
 		err = r.querySouthbound(ctx, state, func(c *connection) (err error) {
 			if needsPeers {

@@ -17,6 +17,9 @@ func endsInZone(trace string, packet *Packet) bool {
 	if !packet.HasConnection {
 		return true
 	}
+	if packet.IsUntracked && endsUntracked(trace) {
+		return true
+	}
 	actions := lastTrackingPattern.FindAllStringSubmatch(trace, -1)
 	if actions == nil {
 		return true
@@ -30,6 +33,13 @@ func endsInZone(trace string, packet *Packet) bool {
 		zone = match[1]
 	}
 	return zone == strconv.Itoa(int(packet.ConnectionZone))
+}
+
+// endsUntracked reports whether the last pass of trace only clears the packet's connection, as between a router and a switch
+// without stateful ACLs.
+func endsUntracked(trace string) bool {
+	actions, _, _ := strings.Cut(trace[max(0, strings.LastIndex(trace, "\nDatapath actions: ")+1):], "\n")
+	return strings.Contains(actions, "ct_clear") && !strings.Contains(actions, "ct(")
 }
 
 // traceToZone calls simulate with the connection state of each pass, which is at first that of packet. If that drops it

@@ -121,6 +121,9 @@ func (c *Checker) checkNIC(entry *pb.NIC, position int) error {
 		err = c.defineNIC(portName, position)
 		c.switches.addReference(entry.GetSwitchId(), "switch_id", position)
 		c.networks.addReference(entry.GetNetworkId(), "network_id", position)
+		for _, switchID := range entry.GetGatewayIds() {
+			c.switches.addReference(switchID, "gateway_ids", position)
+		}
 	}
 	return c.countEntry(position, kindNIC, portName, err)
 }

@@ -73,7 +73,7 @@ func ValidateSwitch(entry *pb.Switch) error {
 		return fmt.Errorf("agent_address is %q, expected host:port with a port from 1 to 65535", entry.GetAgentAddress())
 	}
 	return cmp.Or(validateOptionalName("failover_group", entry.GetFailoverGroup()),
-		validateOptionalName("zone", entry.GetZone()), validateOptionalName("rack", entry.GetRack()))
+		validateOptionalName("zone", entry.GetZone()), validateOptionalName("rack", entry.GetRack()), validateOptionalName("source", entry.GetSource()))
 }
 
 func validateOptionalName(field, value string) error {
@@ -94,7 +94,7 @@ func ValidateNetwork(entry *pb.Network) error {
 	if err := validateSwitchIDs("router_ids", entry.GetRouterIds()); err != nil {
 		return err
 	}
-	return validateSwitchIDs("gateway_ids", entry.GetGatewayIds())
+	return cmp.Or(validateSwitchIDs("gateway_ids", entry.GetGatewayIds()), validateOptionalName("source", entry.GetSource()))
 }
 
 func validateSwitchIDs(field string, switchIDs []string) error {
@@ -124,6 +124,9 @@ func NormalizeNIC(entry *pb.NIC) error {
 		return err
 	}
 	if err := ValidateName("network_id", entry.GetNetworkId()); err != nil {
+		return err
+	}
+	if err := cmp.Or(validateSwitchIDs("gateway_ids", entry.GetGatewayIds()), validateOptionalName("source", entry.GetSource())); err != nil {
 		return err
 	}
 	if len(entry.GetAddresses()) == 0 {

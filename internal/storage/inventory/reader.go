@@ -106,13 +106,13 @@ func (r *Reader) appendEntry(entries *pb.InventoryEntries, fields *row, lineNumb
 	case kindSwitch:
 		entry := &pb.Switch{
 			Id: fields[columnID], AgentAddress: fields[columnAgentAddress], FailoverGroup: fields[columnFailoverGroup],
-			Zone: fields[columnZone], Rack: fields[columnRack],
+			Zone: fields[columnZone], Rack: fields[columnRack], Source: fields[columnSource],
 		}
 		entries.Switches = append(entries.Switches, entry)
 		return r.checker.checkSwitch(entry, lineNumber)
 	case kindNetwork:
 		entry := &pb.Network{
-			Id: fields[columnID], Tenant: fields[columnTenant],
+			Id: fields[columnID], Tenant: fields[columnTenant], Source: fields[columnSource],
 			RouterIds: splitList(fields[columnRouterIDs]), GatewayIds: splitList(fields[columnGatewayIDs]),
 		}
 		entries.Networks = append(entries.Networks, entry)
@@ -121,6 +121,7 @@ func (r *Reader) appendEntry(entries *pb.InventoryEntries, fields *row, lineNumb
 		entry := &pb.NIC{
 			Vm: fields[columnVM], Name: fields[columnName], SwitchId: fields[columnSwitchID], NetworkId: fields[columnNetworkID],
 			Addresses: splitList(fields[columnAddresses]), PublicAddresses: splitList(fields[columnPublicAddresses]),
+			GatewayIds: splitList(fields[columnGatewayIDs]), Source: fields[columnSource],
 		}
 		entries.Nics = append(entries.Nics, entry)
 		return r.checker.checkNIC(entry, lineNumber)

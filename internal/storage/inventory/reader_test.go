@@ -68,7 +68,7 @@ func writeAll(t *testing.T, newWriter func(io.Writer) *inventory.Writer, entries
 func TestWrittenNamesStayTextInASpreadsheet(t *testing.T) {
 	entries := &pb.InventoryEntries{Networks: []*pb.Network{{Id: "=1+1", Tenant: "#N/A"}, {Id: "'@a", Tenant: "'b"}}}
 	file := writeAll(t, inventory.NewCSVWriter, entries)
-	if expected := "network,'=1+1,,'#N/A,,,,,,,,,,,\nnetwork,''@a,,'b,"; !strings.Contains(file.String(), expected) {
+	if expected := "network,'=1+1,,'#N/A,,,,,,,,,,,,\nnetwork,''@a,,'b,"; !strings.Contains(file.String(), expected) {
 		t.Errorf("the file is %q, expected %q in it", file, expected)
 	}
 	if again, err := readAll(file); !proto.Equal(again, entries) {

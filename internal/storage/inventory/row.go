@@ -34,6 +34,7 @@ const (
 	columnFailoverGroup
 	columnZone
 	columnRack
+	columnSource
 	columnCount
 )
 
@@ -42,13 +43,13 @@ type row [columnCount]string
 
 var columnNames = row{
 	"kind", "id", "agent_address", "tenant", "router_ids", "gateway_ids",
-	"vm", "name", "switch_id", "network_id", "addresses", "public_addresses", "failover_group", "zone", "rack",
+	"vm", "name", "switch_id", "network_id", "addresses", "public_addresses", "failover_group", "zone", "rack", "import_source",
 }
 
 var columnsByKind = map[string][]column{
-	kindSwitch:  {columnKind, columnID, columnAgentAddress, columnFailoverGroup},
-	kindNetwork: {columnKind, columnID, columnTenant, columnRouterIDs, columnGatewayIDs},
-	kindNIC:     {columnKind, columnVM, columnName, columnSwitchID, columnNetworkID, columnAddresses, columnPublicAddresses},
+	kindSwitch:  {columnKind, columnID, columnAgentAddress, columnFailoverGroup, columnSource},
+	kindNetwork: {columnKind, columnID, columnTenant, columnRouterIDs, columnGatewayIDs, columnSource},
+	kindNIC:     {columnKind, columnVM, columnName, columnSwitchID, columnNetworkID, columnAddresses, columnPublicAddresses, columnGatewayIDs, columnSource},
 }
 
 // labelColumns are allowed in every kind of row and read only from a switch, because an export of another system often has them in all rows.
@@ -56,7 +57,7 @@ var labelColumns = []column{columnZone, columnRack}
 
 var schema = &rowfile.Schema{
 	Columns:      columnNames[:],
-	ExactColumns: []string{columnNames[columnZone], columnNames[columnRack]},
+	ExactColumns: []string{columnNames[columnZone], columnNames[columnRack], columnNames[columnSource]},
 	ListColumns: []string{
 		columnNames[columnRouterIDs], columnNames[columnGatewayIDs], columnNames[columnAddresses], columnNames[columnPublicAddresses],
 	},

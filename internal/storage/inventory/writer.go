@@ -51,6 +51,7 @@ type fileEntry struct {
 	NetworkID       string   `json:"network_id,omitempty"`
 	Addresses       []string `json:"addresses,omitempty"`
 	PublicAddresses []string `json:"public_addresses,omitempty"`
+	Source          string   `json:"import_source,omitempty"`
 }
 
 // WriteEntries writes one line for each entry.
@@ -58,14 +59,14 @@ func (w *Writer) WriteEntries(entries *pb.InventoryEntries) error {
 	for _, entry := range entries.GetSwitches() {
 		if err := w.writeEntry(&fileEntry{
 			Kind: kindSwitch, ID: entry.GetId(), AgentAddress: entry.GetAgentAddress(), FailoverGroup: entry.GetFailoverGroup(),
-			Zone: entry.GetZone(), Rack: entry.GetRack(),
+			Zone: entry.GetZone(), Rack: entry.GetRack(), Source: entry.GetSource(),
 		}); err != nil {
 			return err
 		}
 	}
 	for _, entry := range entries.GetNetworks() {
 		if err := w.writeEntry(&fileEntry{
-			Kind: kindNetwork, ID: entry.GetId(), Tenant: entry.GetTenant(), RouterIDs: entry.GetRouterIds(), GatewayIDs: entry.GetGatewayIds(),
+			Kind: kindNetwork, ID: entry.GetId(), Tenant: entry.GetTenant(), RouterIDs: entry.GetRouterIds(), GatewayIDs: entry.GetGatewayIds(), Source: entry.GetSource(),
 		}); err != nil {
 			return err
 		}
@@ -73,7 +74,7 @@ func (w *Writer) WriteEntries(entries *pb.InventoryEntries) error {
 	for _, entry := range entries.GetNics() {
 		if err := w.writeEntry(&fileEntry{
 			Kind: kindNIC, VM: entry.GetVm(), Name: entry.GetName(), SwitchID: entry.GetSwitchId(), NetworkID: entry.GetNetworkId(),
-			Addresses: entry.GetAddresses(), PublicAddresses: entry.GetPublicAddresses(),
+			Addresses: entry.GetAddresses(), PublicAddresses: entry.GetPublicAddresses(), GatewayIDs: entry.GetGatewayIds(), Source: entry.GetSource(),
 		}); err != nil {
 			return err
 		}
@@ -87,7 +88,7 @@ func (w *Writer) writeEntry(entry *fileEntry) error {
 	}
 	cells := row{
 		columnKind: entry.Kind, columnID: entry.ID, columnAgentAddress: entry.AgentAddress, columnFailoverGroup: entry.FailoverGroup,
-		columnZone: entry.Zone, columnRack: entry.Rack, columnTenant: entry.Tenant,
+		columnZone: entry.Zone, columnRack: entry.Rack, columnTenant: entry.Tenant, columnSource: entry.Source,
 		columnRouterIDs: strings.Join(entry.RouterIDs, " "), columnGatewayIDs: strings.Join(entry.GatewayIDs, " "),
 		columnVM: entry.VM, columnName: entry.Name, columnSwitchID: entry.SwitchID, columnNetworkID: entry.NetworkID,
 		columnAddresses: strings.Join(entry.Addresses, " "), columnPublicAddresses: strings.Join(entry.PublicAddresses, " "),

@@ -91,21 +91,30 @@ func (s *Store) ImportInventory(ctx context.Context, buckets *table.Buckets, cou
 	if err != nil {
 		return err
 	}
+	head, err := s.stageGeneration(ctx, buckets, counts)
+	if err != nil {
+		return err
+	}
+	return s.commitGeneration(ctx, head, replaced.head.GetGeneration(), approve)
+}
+
+// stageGeneration writes buckets as a new generation, and returns its head.
+func (s *Store) stageGeneration(ctx context.Context, buckets *table.Buckets, counts table.Counts) (*pb.StoredInventory, error) {
 	head := &pb.StoredInventory{Generation: rand.Uint64(), SwitchesId: rand.Uint64(), WriteId: rand.Uint64()}
 	addCounts(head, counts)
 	stateKey := layout.FormatGenerationKey(head.Generation)
 	// Each write also puts the state, which shows that the import is alive.
 	writeStaged := func(ctx context.Context, operations []clientv3.Op) error {
-		response, err := s.WriteIf(ctx, kv.BulkWrite, []clientv3.Cmp{kv.CompareValue(stateKey, generationStaging)},
+		response, err := s.WriteIf(ctx, kv.BulkWrite, []clientv3.Cmp{kv.CompareValue(stateKey, generationStaging), kv.CompareAbsent(formatReplayKey(head))},
 			append(operations, clientv3.OpPut(stateKey, generationStaging)))
 		if err == nil && !response.GetSucceeded() {
 			return errImportAbandoned
 		}
 		return err
 	}
-	_, err = s.WriteIf(ctx, kv.BulkWrite, []clientv3.Cmp{kv.CompareAbsent(stateKey)}, []clientv3.Op{clientv3.OpPut(stateKey, generationStaging)})
+	_, err := s.WriteIf(ctx, kv.BulkWrite, []clientv3.Cmp{kv.CompareAbsent(stateKey)}, []clientv3.Op{clientv3.OpPut(stateKey, generationStaging)})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	for firstID := range importWriterCount {
@@ -134,11 +143,11 @@ func (s *Store) ImportInventory(ctx context.Context, buckets *table.Buckets, cou
 		})
 	}
 	if err := group.Wait(); errors.Is(err, ErrNoSpace) {
-		return errors.Join(err, s.removeGeneration(ctx, head.Generation, kv.CompareValue(stateKey, generationStaging)))
+		return nil, errors.Join(err, s.removeGeneration(ctx, head.Generation, kv.CompareValue(stateKey, generationStaging)))
 	} else if err != nil {
-		return err
+		return nil, err
 	}
-	return s.commitGeneration(ctx, head, replaced.head.GetGeneration(), approve)
+	return head, nil
 }
 
 // commitGeneration makes head, whose generation is staged, the inventory. Updates since the approval do not prevent that.

@@ -30,8 +30,10 @@ type Switch struct {
 	// switch without one in the same router_ids or gateway_ids can.
 	FailoverGroup string `protobuf:"bytes,3,opt,name=failover_group,json=failoverGroup,proto3" json:"failover_group,omitempty"`
 	// Optional. Incidents are grouped by them; no verdict depends on them. A rack's name counts within its zone.
-	Zone          string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
-	Rack          string `protobuf:"bytes,181,opt,name=rack,proto3" json:"rack,omitempty"`
+	Zone string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
+	Rack string `protobuf:"bytes,181,opt,name=rack,proto3" json:"rack,omitempty"`
+	// The import that maintains the entry. The empty name is a source too. An update without one keeps the stored one.
+	Source        string `protobuf:"bytes,145,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +103,13 @@ func (x *Switch) GetRack() string {
 	return ""
 }
 
+func (x *Switch) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 type Network struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -108,7 +117,9 @@ type Network struct {
 	// Routers, NATs and load balancers that the network's traffic may cross. They are hints.
 	RouterIds []string `protobuf:"bytes,3,rep,name=router_ids,json=routerIds,proto3" json:"router_ids,omitempty"`
 	// The switches at which traffic from outside the cloud enters, through their port named "external".
-	GatewayIds    []string `protobuf:"bytes,4,rep,name=gateway_ids,json=gatewayIds,proto3" json:"gateway_ids,omitempty"`
+	GatewayIds []string `protobuf:"bytes,4,rep,name=gateway_ids,json=gatewayIds,proto3" json:"gateway_ids,omitempty"`
+	// As in Switch.
+	Source        string `protobuf:"bytes,145,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +182,13 @@ func (x *Network) GetGatewayIds() []string {
 	return nil
 }
 
+func (x *Network) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 // NIC is a VM's interface. Its switch knows it as the port "<vm>/<name>".
 type NIC struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -181,8 +199,12 @@ type NIC struct {
 	Addresses []string               `protobuf:"bytes,5,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// Addresses by which the NIC is reached from outside the cloud.
 	PublicAddresses []string `protobuf:"bytes,6,rep,name=public_addresses,json=publicAddresses,proto3" json:"public_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in Switch.
+	Source string `protobuf:"bytes,145,opt,name=source,proto3" json:"source,omitempty"`
+	// Optional. They replace the network's gateway_ids for this NIC, as for a floating IP that its own switch translates.
+	GatewayIds    []string `protobuf:"bytes,146,rep,name=gateway_ids,json=gatewayIds,proto3" json:"gateway_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NIC) Reset() {
@@ -257,6 +279,20 @@ func (x *NIC) GetPublicAddresses() []string {
 	return nil
 }
 
+func (x *NIC) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *NIC) GetGatewayIds() []string {
+	if x != nil {
+		return x.GatewayIds
+	}
+	return nil
+}
+
 type InventoryEntries struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Switches      []*Switch              `protobuf:"bytes,1,rep,name=switches,proto3" json:"switches,omitempty"`
@@ -324,9 +360,11 @@ type ImportInventoryRequest struct {
 	// because a controller that does not know a flag would store them.
 	DryRunEntries *InventoryEntries `protobuf:"bytes,2,opt,name=dry_run_entries,json=dryRunEntries,proto3" json:"dry_run_entries,omitempty"`
 	// Confirms an import that has a large_removal. One message of the stream suffices.
-	AllowRemoval  bool `protobuf:"varint,3,opt,name=allow_removal,json=allowRemoval,proto3" json:"allow_removal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowRemoval bool `protobuf:"varint,3,opt,name=allow_removal,json=allowRemoval,proto3" json:"allow_removal,omitempty"`
+	// A source that the import replaces although none of its entries may have it. The import may then be empty.
+	ReplacedSource *string `protobuf:"bytes,145,opt,name=replaced_source,json=replacedSource,proto3,oneof" json:"replaced_source,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ImportInventoryRequest) Reset() {
@@ -380,6 +418,13 @@ func (x *ImportInventoryRequest) GetAllowRemoval() bool {
 	return false
 }
 
+func (x *ImportInventoryRequest) GetReplacedSource() string {
+	if x != nil && x.ReplacedSource != nil {
+		return *x.ReplacedSource
+	}
+	return ""
+}
+
 type ImportInventoryResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	SwitchCount  uint64                 `protobuf:"varint,1,opt,name=switch_count,json=switchCount,proto3" json:"switch_count,omitempty"`
@@ -390,7 +435,7 @@ type ImportInventoryResponse struct {
 	Switches *InventoryChange `protobuf:"bytes,5,opt,name=switches,proto3" json:"switches,omitempty"`
 	Networks *InventoryChange `protobuf:"bytes,6,opt,name=networks,proto3" json:"networks,omitempty"`
 	Nics     *InventoryChange `protobuf:"bytes,7,opt,name=nics,proto3" json:"nics,omitempty"`
-	// Empty unless the import removes so much that it needs allow_removal. Then it says how much.
+	// Empty unless the import removes so much that it needs allow_removal, or replaces an entry of another named source.
 	LargeRemoval  string `protobuf:"bytes,8,opt,name=large_removal,json=largeRemoval,proto3" json:"large_removal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -830,20 +875,22 @@ var File_hoptrace_v1_inventory_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_inventory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bhoptrace/v1/inventory.proto\x12\vhoptrace.v1\"\x8e\x01\n" +
+	"\x1bhoptrace/v1/inventory.proto\x12\vhoptrace.v1\"\xa7\x01\n" +
 	"\x06Switch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\ragent_address\x18\x02 \x01(\tR\fagentAddress\x12%\n" +
 	"\x0efailover_group\x18\x03 \x01(\tR\rfailoverGroup\x12\x13\n" +
 	"\x04zone\x18\xb4\x01 \x01(\tR\x04zone\x12\x13\n" +
-	"\x04rack\x18\xb5\x01 \x01(\tR\x04rack\"q\n" +
+	"\x04rack\x18\xb5\x01 \x01(\tR\x04rack\x12\x17\n" +
+	"\x06source\x18\x91\x01 \x01(\tR\x06source\"\x8a\x01\n" +
 	"\aNetwork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
 	"router_ids\x18\x03 \x03(\tR\trouterIds\x12\x1f\n" +
 	"\vgateway_ids\x18\x04 \x03(\tR\n" +
-	"gatewayIds\"\xae\x01\n" +
+	"gatewayIds\x12\x17\n" +
+	"\x06source\x18\x91\x01 \x01(\tR\x06source\"\xe9\x01\n" +
 	"\x03NIC\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -851,15 +898,20 @@ const file_hoptrace_v1_inventory_proto_rawDesc = "" +
 	"\n" +
 	"network_id\x18\x04 \x01(\tR\tnetworkId\x12\x1c\n" +
 	"\taddresses\x18\x05 \x03(\tR\taddresses\x12)\n" +
-	"\x10public_addresses\x18\x06 \x03(\tR\x0fpublicAddresses\"\x9b\x01\n" +
+	"\x10public_addresses\x18\x06 \x03(\tR\x0fpublicAddresses\x12\x17\n" +
+	"\x06source\x18\x91\x01 \x01(\tR\x06source\x12 \n" +
+	"\vgateway_ids\x18\x92\x01 \x03(\tR\n" +
+	"gatewayIds\"\x9b\x01\n" +
 	"\x10InventoryEntries\x12/\n" +
 	"\bswitches\x18\x01 \x03(\v2\x13.hoptrace.v1.SwitchR\bswitches\x120\n" +
 	"\bnetworks\x18\x02 \x03(\v2\x14.hoptrace.v1.NetworkR\bnetworks\x12$\n" +
-	"\x04nics\x18\x03 \x03(\v2\x10.hoptrace.v1.NICR\x04nics\"\xbd\x01\n" +
+	"\x04nics\x18\x03 \x03(\v2\x10.hoptrace.v1.NICR\x04nics\"\x80\x02\n" +
 	"\x16ImportInventoryRequest\x127\n" +
 	"\aentries\x18\x01 \x01(\v2\x1d.hoptrace.v1.InventoryEntriesR\aentries\x12E\n" +
 	"\x0fdry_run_entries\x18\x02 \x01(\v2\x1d.hoptrace.v1.InventoryEntriesR\rdryRunEntries\x12#\n" +
-	"\rallow_removal\x18\x03 \x01(\bR\fallowRemoval\"\xe4\x02\n" +
+	"\rallow_removal\x18\x03 \x01(\bR\fallowRemoval\x12-\n" +
+	"\x0freplaced_source\x18\x91\x01 \x01(\tH\x00R\x0ereplacedSource\x88\x01\x01B\x12\n" +
+	"\x10_replaced_source\"\xe4\x02\n" +
 	"\x17ImportInventoryResponse\x12!\n" +
 	"\fswitch_count\x18\x01 \x01(\x04R\vswitchCount\x12#\n" +
 	"\rnetwork_count\x18\x02 \x01(\x04R\fnetworkCount\x12\x19\n" +
@@ -961,6 +1013,7 @@ func file_hoptrace_v1_inventory_proto_init() {
 	if File_hoptrace_v1_inventory_proto != nil {
 		return
 	}
+	file_hoptrace_v1_inventory_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -98,6 +98,11 @@ func (b *Builder) Finish() (*Buckets, Counts, error) {
 	if err := b.checker.Finish(); err != nil {
 		return nil, Counts{}, EntryError{err}
 	}
+	return b.countVMs()
+}
+
+// countVMs is Finish without a check of the references.
+func (b *Builder) countVMs() (*Buckets, Counts, error) {
 	b.checker = nil
 	vms, nics := map[string]bool{}, map[entryKey]bool{}
 	for id := vmTable.firstBucket; id < BucketCount; id++ {

@@ -50,6 +50,8 @@ type editor struct {
 	change Change
 	// addressEdits is the net change of addressTable. A NIC that is replaced keeps most of its records.
 	addressEdits map[addressRecord]addressEdit
+	// allowsMissingReferences is set for entries that were stored before.
+	allowsMissingReferences bool
 }
 
 type addressRecord struct {
@@ -90,7 +92,18 @@ func (v *View) PrepareUpdate(ctx context.Context, put, remove *pb.InventoryEntri
 	if err := validateRemovals(remove); err != nil {
 		return Change{}, EntryError{fmt.Errorf("remove: %w", err)}
 	}
-	e := &editor{View: NewView(viewSource{v.source, v}), change: Change{Buckets: map[BucketID][]byte{}}, addressEdits: map[addressRecord]addressEdit{}}
+	put = proto.CloneOf(put)
+	if err := cmp.Or(v.resolveSources(ctx, proto.CloneOf(remove)), v.resolveSources(ctx, put)); err != nil {
+		return Change{}, err
+	}
+	return v.newEditor().editEntries(ctx, put, remove)
+}
+
+func (v *View) newEditor() *editor {
+	return &editor{View: NewView(viewSource{v.source, v}), change: Change{Buckets: map[BucketID][]byte{}}, addressEdits: map[addressRecord]addressEdit{}}
+}
+
+func (e *editor) editEntries(ctx context.Context, put, remove *pb.InventoryEntries) (Change, error) {
 	for _, entries := range []*pb.InventoryEntries{remove, put} {
 		if err := e.removeEntries(ctx, entries); err != nil {
 			return Change{}, err
@@ -224,14 +237,16 @@ func (e *editor) addEntries(ctx context.Context, entries *pb.InventoryEntries) e
 
 func (e *editor) addNIC(ctx context.Context, entry *pb.NIC) error {
 	portName := inventory.FormatPortName(entry)
-	if err := e.requireSwitch(ctx, "nic", portName, entry.GetSwitchId()); err != nil {
-		return err
+	for _, switchID := range append([]string{entry.GetSwitchId()}, entry.GetGatewayIds()...) {
+		if err := e.requireSwitch(ctx, "nic", portName, switchID); err != nil {
+			return err
+		}
 	}
 	network, err := e.GetNetwork(ctx, entry.GetNetworkId())
 	if err != nil {
 		return err
 	}
-	if network == nil {
+	if network == nil && !e.allowsMissingReferences {
 		return EntryError{fmt.Errorf("nic %q refers to network %q, which is not in the inventory", portName, entry.GetNetworkId())}
 	}
 	otherNICs, err := e.ListNICs(ctx, entry.GetVm())
@@ -248,7 +263,7 @@ func (e *editor) addNIC(ctx context.Context, entry *pb.NIC) error {
 
 func (e *editor) requireSwitch(ctx context.Context, kind, name, switchID string) error {
 	entry, err := e.GetSwitch(ctx, switchID)
-	if err == nil && entry == nil {
+	if err == nil && entry == nil && !e.allowsMissingReferences {
 		return EntryError{fmt.Errorf("%s %q refers to switch %q, which is not in the inventory", kind, name, switchID)}
 	}
 	return err

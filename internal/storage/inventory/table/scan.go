@@ -87,10 +87,7 @@ func (v *View) compareTable(ctx context.Context, table hashTable, imported *Buck
 }
 
 func (d *Difference) addBucket(table hashTable, current, replacement []byte) {
-	valuesByKey := map[entryKey][]byte{}
-	for key, value := range iterateRecords(replacement) {
-		valuesByKey[table.getEntryKey(key, value)] = value
-	}
+	valuesByKey := indexRecords(table, replacement)
 	for key, value := range iterateRecords(current) {
 		if newValue, isKept := valuesByKey[table.getEntryKey(key, value)]; !isKept {
 			d.RemovedCount++
@@ -108,16 +105,9 @@ func (v *View) Export(ctx context.Context, send func(*pb.InventoryEntries) error
 		batch, batchBytes = &pb.InventoryEntries{}, 0
 		return send(full)
 	}
-	for _, table := range []hashTable{switchTable, networkTable, vmTable} {
+	for _, table := range entryTables {
 		if err := v.source.ScanBuckets(ctx, table.firstBucket, table.firstBucket+table.bucketCount, func(_ BucketID, bucket []byte) (err error) {
-			switch table {
-			case switchTable:
-				batch.Switches, err = appendMessages(batch.Switches, bucket)
-			case networkTable:
-				batch.Networks, err = appendMessages(batch.Networks, bucket)
-			default:
-				batch.Nics, err = appendMessages(batch.Nics, bucket)
-			}
+			err = table.appendEntries(batch, bucket)
 			if batchBytes += len(bucket); batchBytes < exportBatchBytes || err != nil {
 				return err
 			}
@@ -127,6 +117,19 @@ func (v *View) Export(ctx context.Context, send func(*pb.InventoryEntries) error
 		}
 	}
 	return flush()
+}
+
+// appendEntries decodes bucket, which is one of t, into entries.
+func (t hashTable) appendEntries(entries *pb.InventoryEntries, bucket []byte) (err error) {
+	switch t {
+	case switchTable:
+		entries.Switches, err = appendMessages(entries.Switches, bucket)
+	case networkTable:
+		entries.Networks, err = appendMessages(entries.Networks, bucket)
+	default:
+		entries.Nics, err = appendMessages(entries.Nics, bucket)
+	}
+	return err
 }
 
 func appendMessages[T pb.Switch | pb.Network | pb.NIC, P messagePointer[T]](messages []P, bucket []byte) ([]P, error) {

@@ -48,7 +48,7 @@ const (
 
 // InventoryServiceClient is a client for the hoptrace.v1.InventoryService service.
 type InventoryServiceClient interface {
-	// ImportInventory replaces the whole inventory, atomically, when the stream ends.
+	// ImportInventory replaces the entries of the sources that it has, atomically, when the stream ends.
 	ImportInventory(context.Context) *connect.ClientStreamForClient[v1.ImportInventoryRequest, v1.ImportInventoryResponse]
 	// UpdateInventory adds, replaces and removes single entries, atomically.
 	UpdateInventory(context.Context, *connect.Request[v1.UpdateInventoryRequest]) (*connect.Response[v1.UpdateInventoryResponse], error)
@@ -125,7 +125,7 @@ func (c *inventoryServiceClient) GetVM(ctx context.Context, req *connect.Request
 
 // InventoryServiceHandler is an implementation of the hoptrace.v1.InventoryService service.
 type InventoryServiceHandler interface {
-	// ImportInventory replaces the whole inventory, atomically, when the stream ends.
+	// ImportInventory replaces the entries of the sources that it has, atomically, when the stream ends.
 	ImportInventory(context.Context, *connect.ClientStream[v1.ImportInventoryRequest]) (*connect.Response[v1.ImportInventoryResponse], error)
 	// UpdateInventory adds, replaces and removes single entries, atomically.
 	UpdateInventory(context.Context, *connect.Request[v1.UpdateInventoryRequest]) (*connect.Response[v1.UpdateInventoryResponse], error)

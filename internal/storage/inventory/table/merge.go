@@ -1,0 +1,181 @@
+package table
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// sourceField is the number of the field source in pb.Switch, pb.Network and pb.NIC.
+const sourceField = 145
+
+// entryTables hold entries. addressTable is derived from vmTable.
+var entryTables = []hashTable{switchTable, networkTable, vmTable}
+
+// Merge is an import together with the current entries of the sources that it does not replace.
+type Merge struct {
+	// Buckets and Counts are those of the whole new inventory.
+	Buckets *Buckets
+	Counts  Counts
+	// KeptCounts counts the entries of the other sources. Its VMCount is 0.
+	KeptCounts Counts
+	// TakenCount is the number of imported entries that replace one of another named source. FirstTaken describes one.
+	TakenCount int
+	FirstTaken string
+
+	imported   *Buckets
+	isReplaced map[string]bool
+	// builder is nil unless an entry is kept.
+	builder *Builder
+}
+
+// MergeImport returns the inventory that results if imported, which has counts, replaces the entries of v whose source
+// isReplaced, and those with the name of one of its own. The caller must call Close unless there is an error.
+func (v *View) MergeImport(ctx context.Context, imported *Buckets, counts Counts, isReplaced map[string]bool) (*Merge, error) {
+	m := &Merge{Buckets: imported, Counts: counts, imported: imported, isReplaced: isReplaced}
+	var err error
+	for _, table := range entryTables {
+		if err == nil {
+			err = v.source.ScanBuckets(ctx, table.firstBucket, table.firstBucket+table.bucketCount, func(id BucketID, bucket []byte) error {
+				return m.keepEntries(table, id, bucket)
+			})
+		}
+	}
+	if err == nil && m.builder != nil {
+		m.Buckets, m.Counts, err = m.builder.countVMs()
+	}
+	if err != nil {
+		m.Close()
+		return nil, err
+	}
+	return m, nil
+}
+
+// Close frees the temporary file of Buckets, unless that is the import's.
+func (m *Merge) Close() {
+	if m.builder != nil {
+		m.builder.Close()
+	}
+}
+
+// KeepsEntries reports whether the result has entries that the import lacks.
+func (m *Merge) KeepsEntries() bool { return m.builder != nil }
+
+func indexRecords(table hashTable, bucket []byte) map[entryKey][]byte {
+	values := map[entryKey][]byte{}
+	for key, value := range iterateRecords(bucket) {
+		values[table.getEntryKey(key, value)] = value
+	}
+	return values
+}
+
+func (m *Merge) indexImported(table hashTable, id BucketID) (map[entryKey][]byte, error) {
+	bucket, err := m.imported.Read(id)
+	return indexRecords(table, bucket), err
+}
+
+func (m *Merge) keepEntries(table hashTable, id BucketID, bucket []byte) (err error) {
+	var imported map[entryKey][]byte
+	var kept []byte
+	for key, value := range iterateRecords(bucket) {
+		source := getStringField(value, sourceField)
+		if m.isReplaced[source] {
+			continue
+		}
+		if imported == nil {
+			if imported, err = m.indexImported(table, id); err != nil {
+				return err
+			}
+		}
+		if name := table.getEntryKey(key, value); imported[name] == nil {
+			kept = appendRecord(kept, string(key), value)
+		} else if source != "" {
+			m.TakenCount++
+			m.FirstTaken = fmt.Sprintf("%s of source %q", table.describeEntry(name), source)
+		}
+	}
+	if kept == nil {
+		return nil
+	}
+	entries := &pb.InventoryEntries{}
+	if err := errors.Join(table.appendEntries(entries, kept), m.startBuilder()); err != nil {
+		return err
+	}
+	m.KeptCounts.SwitchCount += int64(len(entries.GetSwitches()))
+	m.KeptCounts.NetworkCount += int64(len(entries.GetNetworks()))
+	m.KeptCounts.NICCount += int64(len(entries.GetNics()))
+	return m.builder.addCheckedEntries(entries)
+}
+
+func (t hashTable) describeEntry(name entryKey) string {
+	switch t {
+	case switchTable:
+		return fmt.Sprintf("switch %q", name.key)
+	case networkTable:
+		return fmt.Sprintf("network %q", name.key)
+	default:
+		return fmt.Sprintf("nic %q", name.key+"/"+name.name)
+	}
+}
+
+// startBuilder copies the import into m.builder, unless that exists.
+func (m *Merge) startBuilder() error {
+	if m.builder != nil {
+		return nil
+	}
+	m.builder = NewBuilder()
+	m.builder.counts = Counts{SwitchCount: m.Counts.SwitchCount, NetworkCount: m.Counts.NetworkCount, NICCount: m.Counts.NICCount}
+	for id := range BucketID(BucketCount) {
+		bucket, err := m.imported.Read(id)
+		if err != nil {
+			return err
+		}
+		for key, value := range iterateRecords(bucket) {
+			if err := m.builder.buckets.appendRecord(id, string(key), value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ReplayUpdates applies to merged, which has the result of m for the inventory earlier, the updates of kept entries that
+// lead from earlier to later. changedIDs includes every bucket in which those two differ.
+func (m *Merge) ReplayUpdates(ctx context.Context, merged, earlier, later *View, changedIDs []BucketID) (Change, error) {
+	put, remove := &pb.InventoryEntries{}, &pb.InventoryEntries{}
+	for _, id := range changedIDs {
+		for _, table := range entryTables {
+			if id < table.firstBucket || id >= table.firstBucket+table.bucketCount {
+				continue
+			}
+			earlierBucket, earlierError := earlier.loadBucket(ctx, id)
+			laterBucket, laterError := later.loadBucket(ctx, id)
+			imported, importedError := m.indexImported(table, id)
+			if err := errors.Join(earlierError, laterError, importedError,
+				table.appendEntries(remove, m.listKeptChanges(table, earlierBucket, laterBucket, imported)),
+				table.appendEntries(put, m.listKeptChanges(table, laterBucket, earlierBucket, imported))); err != nil {
+				return Change{}, err
+			}
+		}
+	}
+	e := merged.newEditor()
+	e.allowsMissingReferences = true
+	change, err := e.editEntries(ctx, put, remove)
+	merged.ApplyChange(change)
+	return change, err
+}
+
+// listKeptChanges returns the records of bucket that m keeps, and that other lacks or has with another value.
+func (m *Merge) listKeptChanges(table hashTable, bucket, other []byte, imported map[entryKey][]byte) (records []byte) {
+	otherValues := indexRecords(table, other)
+	for key, value := range iterateRecords(bucket) {
+		name := table.getEntryKey(key, value)
+		if isKept := imported[name] == nil && !m.isReplaced[getStringField(value, sourceField)]; isKept && !bytes.Equal(value, otherValues[name]) {
+			records = appendRecord(records, string(key), value)
+		}
+	}
+	return records
+}
