@@ -16,6 +16,8 @@ const (
 	maxTupleCount, maxAddressPairCount, maxDepartureCount = 32, 96, 128
 	// The IDs of one direction jump forward to each new grant, by more than maxSkippedIDCount.
 	maxSkippedIDCount = 16
+	// minDeniedCount marks show, with 99% probability, that a rule spares a quarter of the packets or that another site takes one.
+	minDeniedCount = 16
 )
 
 // outline is what a status says about the packets of a trace. It lets the records of a healthy trace wait until its end.
@@ -28,11 +30,33 @@ type outline struct {
 	hasArrival       bool
 	firstArrivalTime time.Duration
 	deliveryCount    uint32
+	denials          denialCount
 	// deliveries left for ports, and departures for tunnels.
 	deliveries, departures []departure
 	// The first two hop indexes that the switch has in the trace are followed: those of the flow and of its replies.
 	series [2]packetSeries
 }
+
+// denialCount counts the packets that rules have denied, for as long as no packet has had another outcome.
+type denialCount struct {
+	packetCount     int
+	lastPacketID    mark.PacketID
+	hasOtherOutcome bool
+}
+
+// add follows one record, and reports whether it has changed the result of isTotal.
+func (c *denialCount) add(logged *event, packetID mark.PacketID, isIrregular bool) bool {
+	wasTotal := c.isTotal()
+	isDenial := logged.kind == pb.EventKind_error && logged.drop.Reason == pb.DropReason_acl_deny
+	c.hasOtherOutcome = c.hasOtherOutcome || isIrregular || (logged.kind != pb.EventKind_arrive && !isDenial)
+	// The fragments and the duplicates of a packet have its ID.
+	if isDenial && (c.packetCount == 0 || packetID != c.lastPacketID) {
+		c.packetCount, c.lastPacketID = c.packetCount+1, packetID
+	}
+	return c.isTotal() != wasTotal
+}
+
+func (c *denialCount) isTotal() bool { return c.packetCount >= minDeniedCount && !c.hasOtherOutcome }
 
 // departure is a pb.Departure. Its indexes refer to the trace's recordLog.
 type departure struct {
@@ -55,11 +79,12 @@ func (o *outline) add(logged *event, carried mark.Mark) bool {
 	}
 	hadNewPrevious := o.hasNewPrevious
 	o.hasNewPrevious = logged.kind == pb.EventKind_arrive && !logged.isAtPort() && addNeighbor(&o.previousSwitchIDs, logged.peer)
-	return o.addOutcome(logged, carried) || hadNewPrevious
+	isIrregular := o.checkOrder(logged.kind == pb.EventKind_arrive, carried)
+	hasNewDenial := o.denials.add(logged, carried.PacketID, isIrregular)
+	return o.addOutcome(logged, isIrregular) || hasNewDenial || hadNewPrevious
 }
 
-func (o *outline) addOutcome(logged *event, carried mark.Mark) bool {
-	isIrregular := o.checkOrder(logged.kind == pb.EventKind_arrive, carried)
+func (o *outline) addOutcome(logged *event, isIrregular bool) bool {
 	switch {
 	case isIrregular || logged.kind == pb.EventKind_error || logged.markMissing:
 		// A status may be lost, and the collector would then not look for loss before the sample ends.
@@ -103,6 +128,7 @@ func setFlag(flag *bool) bool {
 
 func (o *outline) describe(status *pb.HopStatus) {
 	status.HasDelivered, status.DeliveryCount, status.SuspectsLoss = o.hasDelivered, o.deliveryCount, o.lossSignCount > 0
+	status.DeniesAllPackets = o.denials.isTotal()
 	for _, switchID := range o.nextSwitchIDs {
 		status.NextSwitchIds = append(status.NextSwitchIds, sanitizeText(switchID))
 	}

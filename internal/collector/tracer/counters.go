@@ -57,7 +57,7 @@ func (t *Tracer) countSilentLinks() {
 // on a link with an agent of protocol 1, which has no flow counters, and any wildcard between agents with hop counters.
 func (t *Tracer) countWildcardLinks() {
 	watchesWindow := t.plan.GetWaitsForLoss() || t.computeMarkingTime(t.plan.GetPacketCap()) >= max(t.plan.GetWindow().AsDuration()/2, 2*timing.sparseLossTime)
-	isWildcard := proof.HasWildcard(t.origins[0].GetSelector())
+	isWildcard := t.isWildcard()
 	for _, sender := range t.sessions {
 		for _, receiverID := range sender.status.GetNextSwitchIds() {
 			receiver := t.openSession(receiverID)
@@ -104,7 +104,7 @@ func (t *Tracer) findSilentLinks() {
 // there, so it also counts those of the parallel links: from the sender to other switches, and to the receiver from others.
 func (t *Tracer) countSuspectLink(sender, receiver *session) {
 	own := sender.listDepartures(t.now, receiver.switchID)
-	if t.countNewFlows(sender, receiver, own, maxCounterCount); !proof.HasWildcard(t.origins[0].GetSelector()) {
+	if t.countNewFlows(sender, receiver, own, maxCounterCount); !t.isWildcard() {
 		return
 	}
 	parallel := slices.Clone(sender.status.GetDepartures())

@@ -7,41 +7,19 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// A rule that denies a whole connection needs no long sample. Marking stops on the statuses and on the first records of the
-// denying hop, so that the other hops' records are waited for only once. If those show any other fate, marking resumes.
+// A rule that denies a whole connection needs no long sample. Marking stops on a status of the denying hop, so that records
+// are waited for only once. If those show any other fate, marking resumes.
 
-// minDeniedCount marks show, with 99% probability, that a rule spares a quarter of the packets or that another site takes one.
-const minDeniedCount = 16
-
-// hasLoggedDenial reports whether batch has a denial by a rule.
-func hasLoggedDenial(batch *pb.RecordBatch) bool {
-	return slices.ContainsFunc(batch.GetEvents(), func(event *pb.Event) bool { return event.GetDrop().GetReason() == pb.DropReason_acl_deny })
-}
-
-// isDeadEnd reports whether s suspects a loss, and no marked packet has left it.
-func (s *session) isDeadEnd() bool {
-	return s.status.GetSuspectsLoss() && !s.hasForwarded && !s.hasDelivered
-}
-
-// mayEndOnDenial reports whether the trace follows one connection, of which nothing has been delivered.
-func (t *Tracer) mayEndOnDenial() bool {
-	isFirstSample := t.ending.stopTime == unset && t.state.GetWithdrawnOriginCount() == 0
-	return isFirstSample && t.loss.signTime != unset && !t.loss.hasDelivery && !t.plan.GetProbe() && !proof.HasWildcard(t.origins[0].GetSelector())
-}
-
-// endOnDenial stops marking once a hop that has passed no packet has logged a denial, and minDeniedCount packets are marked.
+// endOnDenial stops the first sample of one connection once a hop denies all its packets, and no other hop has a sign of loss.
 func (t *Tracer) endOnDenial() {
-	if !t.mayEndOnDenial() {
+	if !t.hasSession(func(s *session) bool { return s.status.GetDeniesAllPackets() }) {
 		return
 	}
-	for _, s := range t.sessions {
-		if s.isDeadEnd() && s.state == pb.ArmState_armed && s.epoch.Watermark() == nil {
-			s.requestWatermark(t.now, t.loss.signTime, false)
-		}
-	}
-	isDenied := t.hasSession(func(s *session) bool { return s.isDeadEnd() && s.hasDenied })
-	hasOtherSign := len(t.silentLinks) > 0 || t.review.hasMixedFates || t.hasSession(func(s *session) bool { return s.status.GetSuspectsLoss() && !s.hasDenied })
-	if isDenied && !hasOtherSign && !t.isFollowingOrigins() && t.checkSampleSize(pb.Direction_forward, minDeniedCount) {
+	isFirstSample := t.state.GetWithdrawnOriginCount() == 0 && !t.isFollowingOrigins()
+	isOneConnection := !t.plan.GetProbe() && !t.isWildcard()
+	hasOtherFate := t.loss.hasDelivery || len(t.silentLinks) > 0 || t.review.hasMixedFates ||
+		t.hasSession(func(s *session) bool { return s.status.GetSuspectsLoss() && !s.status.GetDeniesAllPackets() })
+	if isFirstSample && isOneConnection && !hasOtherFate {
 		t.proposeStop(pb.EndCause_total_loss)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/verdict/fact"
-	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -38,7 +37,7 @@ func (t *Tracer) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
 	}
 	grantedCount, packetCap := t.countGranted(o, grants), t.plan.GetPacketCap()
 	armsPerTrace, branchCount := !o.session.status.GetArmsAhead(), uint32(0)
-	if armsPerTrace && proof.HasWildcard(o.GetSelector()) {
+	if armsPerTrace && o.isWildcard {
 		// The window may allow fewer marks than the cap.
 		markCount := uint32(min(float64(packetCap), t.plan.GetMarksPerSecond()*t.plan.GetWindow().AsDuration().Seconds()))
 		branchCount = markCount / wildcardDiscoveryDivisor / uint32(len(t.origins))

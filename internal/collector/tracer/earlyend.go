@@ -175,7 +175,7 @@ func (t *Tracer) endEarly() {
 	}
 	isSufficient := !t.isFollowingOrigins()
 	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
-		isSufficient = t.checkSampleSize(direction, proof.MinSampleCount) && isSufficient
+		isSufficient = t.checkSampleSize(direction) && isSufficient
 	}
 	if isSufficient || t.review.earlyEnd.isImmediate {
 		t.proposeStop(t.review.earlyEnd.cause)
@@ -185,9 +185,9 @@ func (t *Tracer) endEarly() {
 // isFollowingOrigins reports whether an origin is about to be added.
 func (t *Tracer) isFollowingOrigins() bool { return len(t.newOrigins) > 0 || t.isLookingForNIC() }
 
-// checkSampleSize reports whether direction has minCount marks, or no more can be expected of it.
+// checkSampleSize reports whether direction has enough marks to show a second site, or no more can be expected of it.
 // If not, it asks for the status of its samplers when they will have.
-func (t *Tracer) checkSampleSize(direction pb.Direction, minCount uint32) bool {
+func (t *Tracer) checkSampleSize(direction pb.Direction) bool {
 	var markedCount uint32
 	var rate float64
 	var active []*origin
@@ -202,9 +202,13 @@ func (t *Tracer) checkSampleSize(direction pb.Direction, minCount uint32) bool {
 		}
 	}
 	markedCount = max(markedCount, t.review.sampleCounts[direction])
-	missingCount := minCount - min(minCount, markedCount-min(markedCount, t.review.voidCounts[direction]))
+	missingCount := proof.MinSampleCount - min(proof.MinSampleCount, markedCount-min(markedCount, t.review.voidCounts[direction]))
 	if direction == pb.Direction_reply && len(active) > 0 {
 		expectedCount := uint32(min(proof.MinSampleCount, rate*max(t.computeMarkingTime(proof.MinSampleCount), timing.lastingLossTime).Seconds()))
+		if t.hasOrigin(func(o *origin) bool { return !o.isReply() && o.isPaused() && o.isWildcard }) {
+			// The replies of a wildcard are marked in the share of its marked requests.
+			expectedCount = 0
+		}
 		missingCount -= min(missingCount, proof.MinSampleCount-max(minSlowReplyCount, expectedCount))
 	}
 	if missingCount == 0 || len(active) == 0 {

@@ -102,7 +102,7 @@ func (t *Tracer) updatePhase() {
 	t.phase, e.closeTime = proving, t.now
 	t.review.noteChange(moderateChange)
 	first := t.origins[0]
-	e.lastPacketReports = !t.compact.isUsed && !proof.HasWildcard(first.GetSelector()) && first.closeState == pb.SamplerState_sampler_cap_reached &&
+	e.lastPacketReports = !t.compact.isUsed && !first.isWildcard && first.closeState == pb.SamplerState_sampler_cap_reached &&
 		t.loss.hasDelivery && t.loss.signTime == unset && !t.hasOrigin(func(o *origin) bool { return o != first && o.hasMatched })
 }
 

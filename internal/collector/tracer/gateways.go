@@ -26,7 +26,7 @@ const (
 
 // mayEnterAtSeveralGateways reports whether several planned origins can have packets of the flow at one time.
 func (t *Tracer) mayEnterAtSeveralGateways() bool {
-	return len(t.plan.GetOrigins()) > 1 && !t.plan.GetProbe() && proof.HasWildcard(t.origins[0].GetSelector())
+	return len(t.plan.GetOrigins()) > 1 && !t.plan.GetProbe() && t.isWildcard()
 }
 
 // listActiveGateways returns the planned origins that have matched packets, or nil unless there are several.

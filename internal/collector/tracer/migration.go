@@ -124,10 +124,22 @@ func (t *Tracer) lookForNIC() {
 	}
 	if isLooking {
 		if t.now >= t.nextLookupTime {
-			t.actions.LookupNIC, t.nextLookupTime = true, t.now+timing.lookupInterval
+			t.actions.LookupNIC, t.nextLookupTime = true, t.now+t.computeLookupInterval()
 		}
 		t.wakeAt(t.nextLookupTime)
 	}
+}
+
+// computeLookupInterval returns the time until the next lookup. It grows with the outage of a first hop that may be evacuated.
+func (t *Tracer) computeLookupInterval() time.Duration {
+	const outageDivisor = 4
+	interval := idleLookupInterval
+	for _, o := range t.origins {
+		if !o.isReply() && (!o.isClosed || t.isAwaitingNIC(o)) {
+			interval = min(interval, o.session.measureOutage(t.now)/outageDivisor)
+		}
+	}
+	return max(interval, timing.lookupInterval)
 }
 
 // isKnownBusy reports whether the flow of o can be presumed to go on without a status: it has used the rate limit so far, its

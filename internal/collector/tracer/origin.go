@@ -15,6 +15,8 @@ type origin struct {
 	index      int
 	session    *session
 	createTime time.Duration
+	// isWildcard is set if the selector matches several connections.
+	isWildcard bool
 	// epoch and sampler are from the hop's latest status; sampler is nil until a status has it.
 	epoch   uint64
 	sampler *pb.SamplerStatus
@@ -53,6 +55,7 @@ func (t *Tracer) adoptOrigins() {
 			t.addToPath(message.GetSwitchId(), true)
 		}
 		o := &origin{Origin: message, index: len(t.origins), session: t.openSession(message.GetSwitchId()), createTime: t.now, stateTime: t.now, firstOpenTime: unset, matchTime: t.now, rateShare: 1}
+		o.isWildcard = proof.HasWildcard(message.GetSelector())
 		// Another driver may have paused a sampler that has marked.
 		o.limit = newMarkLimit(t.countGranted(o, t.config.State.GetGrants()) > 0)
 		o.discovery = discovery{grantTime: t.now, useTime: unset}
@@ -98,6 +101,9 @@ func (o *origin) update(now time.Duration) {
 		o.isClosed, o.closeState = true, sampler.GetState()
 	}
 }
+
+// isWildcard reports whether the traced flow has several connections.
+func (t *Tracer) isWildcard() bool { return t.origins[0].isWildcard }
 
 func (o *origin) isOpen() bool {
 	return !o.isClosed && !o.isStopping && o.sampler.GetState() == pb.SamplerState_sampler_open
@@ -193,7 +199,7 @@ func (t *Tracer) isSlow(o *origin) bool {
 
 // isOneOfManyConnections reports whether o marks the replies of one connection of a wildcard.
 func (t *Tracer) isOneOfManyConnections(o *origin) bool {
-	return o.isReply() && proof.HasWildcard(t.origins[0].GetSelector()) && !proof.HasWildcard(o.GetSelector())
+	return o.isReply() && t.isWildcard() && !o.isWildcard
 }
 
 // isSparse reports whether o marks forward packets, but few.
@@ -203,7 +209,7 @@ func (t *Tracer) isSparse(o *origin) bool { return !o.isReply() && o.hasMatched 
 // sample. It marks replies only in the share of the marked requests, and its counters would run on beyond its period.
 func (t *Tracer) hasRunOutOfRequests(o *origin) bool {
 	const idleIntervalCount = 4
-	if !o.GetFollowsDeliveries() || !proof.HasWildcard(o.GetSelector()) || o.sampler.GetMarkedCount() == 0 || t.hasManyReplyPorts() {
+	if !o.GetFollowsDeliveries() || !o.isWildcard || o.sampler.GetMarkedCount() == 0 || t.hasManyReplyPorts() {
 		return false
 	}
 	if t.countUnused(o) == 0 || o.sampler.GetMarkedCount() >= o.sampler.GetMarkLimit() {

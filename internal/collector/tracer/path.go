@@ -17,6 +17,15 @@ const (
 	likelyHintCount = 16
 )
 
+// hintSet is a part of the plan's hints.
+type hintSet uint8
+
+const (
+	noHints hintSet = iota
+	likelyHints
+	allHints
+)
+
 func (t *Tracer) findSession(switchID string) *session { return t.sessionsByID[switchID] }
 
 // openSession returns the session for switchID, which subscribes if it is new. Beyond maxHopCount it returns one that
@@ -77,10 +86,18 @@ func (t *Tracer) followRecords() {
 // that are known to have a standing rule, until packets go missing and they may have seen them.
 func (t *Tracer) openHints() {
 	hintIDs, needsAll := t.plan.GetHintSwitchIds(), t.review.needsHints
-	if !needsAll {
-		if hintIDs = hintIDs[:min(len(hintIDs), likelyHintCount)]; t.config.IsArmedAhead != nil && len(t.state.GetGrants()) > 0 {
-			return
-		}
+	switch {
+	case t.openedHints == allHints:
+		return
+	case needsAll:
+		t.openedHints = allHints
+	case t.openedHints == likelyHints || (t.config.IsArmedAhead != nil && len(t.state.GetGrants()) > 0):
+		return
+	case !t.hasOrigin(func(o *origin) bool { return t.getSharedOutage(o.session) == 0 }):
+		// No packet can be marked yet.
+		return
+	default:
+		t.openedHints, hintIDs = likelyHints, hintIDs[:min(len(hintIDs), likelyHintCount)]
 	}
 	for _, switchID := range hintIDs {
 		// A hint without a session counts as arming, which withholds every claim that needs its evidence.
@@ -103,24 +120,24 @@ func (t *Tracer) updateSession(s *session) {
 	}
 	if state := s.deriveState(t.now); state != s.state {
 		s.state, s.stateTime = state, t.now
-		t.review.noteChange(moderateChange)
+		t.review.noteChange(t.classifyStateChange(s))
 	}
 	s.isReachedByOthers = s.state == pb.ArmState_unreachable && (s.isReachedByOthers || t.isCutOff(s))
-	duration, isDown := t.getOutage(s)
-	if s.isDown = isDown; s.agentEndTime != unset {
-		s.agentEndTime = min(s.agentEndTime, t.now-duration)
+	s.sharedOutage, s.isDown = 0, false
+	if s.state == pb.ArmState_unreachable && t.config.GetOutage != nil {
+		s.sharedOutage, s.isDown = t.config.GetOutage(s.switchID)
+	}
+	if s.agentEndTime != unset {
+		s.agentEndTime = min(s.agentEndTime, t.now-s.measureOutage(t.now))
 	}
 }
 
-// getOutage returns for how long s has been unreachable, for this collector or for all, and whether it is down.
-func (t *Tracer) getOutage(s *session) (duration time.Duration, isDown bool) {
-	if s.state != pb.ArmState_unreachable {
-		return 0, false
-	}
+// getSharedOutage returns for how long all collectors have failed to reach s, which need not have been asked yet.
+func (t *Tracer) getSharedOutage(s *session) (duration time.Duration) {
 	if t.config.GetOutage != nil {
-		duration, isDown = t.config.GetOutage(s.switchID)
+		duration, _ = t.config.GetOutage(s.switchID)
 	}
-	return max(duration, t.now-s.unansweredSince), isDown
+	return duration
 }
 
 // describeHops returns the state of each switch of the path, and of each hint.
@@ -135,8 +152,8 @@ func (t *Tracer) describeHops() []*pb.HopEvidence {
 		if hop.IsHint && !s.isOnPath && s.status != nil {
 			hop.IdleUntil = new(s.status.GetRequestTime())
 		}
-		if duration, _ := t.getOutage(s); s.state == pb.ArmState_unreachable {
-			hop.Error, hop.UnreachableDuration, hop.IsCollectorFailure = s.failure, int64(duration), s.hasLocalFailure()
+		if s.state == pb.ArmState_unreachable {
+			hop.Error, hop.UnreachableDuration, hop.IsCollectorFailure = s.failure, int64(s.measureOutage(t.now)), s.hasLocalFailure()
 		}
 		hops = append(hops, hop)
 	}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/verdict/evidence"
-	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 )
 
 // A queue that drops probes may have been filled by them. The last probes then follow a pause, and show whether it stays
@@ -18,7 +17,7 @@ func (t *Tracer) computeProbeLimit(o *origin) uint32 {
 		probeCount = min(probeCount, sumGrants(t.state.GetGrants(), o.holds))
 	}
 	heldCount := uint32(evidence.ResumedProbeCount)
-	if proof.HasWildcard(o.GetSelector()) {
+	if o.isWildcard {
 		heldCount = max(heldCount, probeCount/wildcardProbeDivisor)
 	}
 	if probeCount <= heldCount {

@@ -43,7 +43,7 @@ func (t *Tracer) Progress(now time.Duration) *pb.Progress {
 // listNotices returns the hops that do not answer, with the packets that were sent to them, and says if nothing has matched.
 func (t *Tracer) listNotices(directions []*pb.DirectionResult) (notices []*pb.Uncertainty) {
 	for _, s := range t.sessions {
-		duration, _ := t.getOutage(s)
+		duration := s.measureOutage(t.now)
 		if !s.isOnPath || duration < timing.answerTimeout || s.hasLocalFailure() || t.isCutOff(s) {
 			continue
 		}

@@ -141,7 +141,7 @@ func (t *Tracer) proposeReplyOrigin(candidate *pb.Origin) {
 // mayHaveLostTuple reports whether o has the translated tuple of a connection that has been idle for so long that a NAT
 // may give it to another flow. It asks for the statuses that show that. Only an agent that follows deliveries can tell itself.
 func (t *Tracer) mayHaveLostTuple(o *origin) bool {
-	if !o.isReply() || o.GetFollowsDeliveries() || proof.HasWildcard(o.GetSelector()) {
+	if !o.isReply() || o.GetFollowsDeliveries() || o.isWildcard {
 		return false
 	}
 	forward := t.origins[0].GetSelector()
@@ -150,7 +150,7 @@ func (t *Tracer) mayHaveLostTuple(o *origin) bool {
 		return false
 	}
 	// The forward samplers count a wildcard's connections together, so only its replies show that one of them is in use.
-	isWildcard, activeTime := proof.HasWildcard(forward), o.createTime
+	isWildcard, activeTime := t.isWildcard(), o.createTime
 	for _, other := range t.origins {
 		// The replies that match after the pause has begun may be another flow's.
 		if (other == o && !o.hasLostTuple) || (!isWildcard && !other.isReply()) {

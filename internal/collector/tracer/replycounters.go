@@ -108,7 +108,7 @@ func (t *Tracer) buildReplyCounters(s *session) (samplers []*pb.Sampler) {
 // awaitsReplyCounters asks for the readings that the verdict needs after the end of marking, and reports whether one is worth waiting for.
 func (t *Tracer) awaitsReplyCounters() (isWaiting bool) {
 	if t.phase != proving || !t.loss.hasDelivery || len(t.log.ReplyCounters) == 0 ||
-		(!proof.HasWildcard(t.origins[0].GetSelector()) && t.hasOrigin(func(o *origin) bool {
+		(!t.isWildcard() && t.hasOrigin(func(o *origin) bool {
 			return o.isReply() && o.closeState == pb.SamplerState_sampler_cap_reached && o.hasMatched
 		})) {
 		return false
@@ -136,7 +136,7 @@ func (t *Tracer) readReplyCounters(s *session, status *pb.HopStatus) {
 		if counter.SwitchID != s.switchID {
 			continue
 		}
-		if counter.AddStatus(status); counter.MatchedCount > 0 && !counter.IsPredicted && !proof.HasWildcard(t.origins[0].GetSelector()) {
+		if counter.AddStatus(status); counter.MatchedCount > 0 && !counter.IsPredicted && !t.isWildcard() {
 			t.proposeReplyOrigin(&pb.Origin{
 				Direction: pb.Direction_reply, SwitchId: s.switchID, Port: counter.Port, Selector: counter.Selector.Proto(), EchoIdentifier: counter.EchoIdentifier,
 			})

@@ -99,7 +99,12 @@ func (s *session) computeRetryTime() time.Duration {
 	if s.failure != "" {
 		delay = timing.reconnectDelay
 	}
-	return s.subscribeTime + s.allowance + computeBackoff(delay, s.retryCount, timing.maxRetryDelay)
+	delay = computeBackoff(delay, s.retryCount, timing.maxRetryDelay)
+	if s.sharedOutage >= timing.longOutage {
+		// The collectors probe the switch for all traces, and sharedOutage is 0 once it has answered.
+		delay = timing.longOutageRetryDelay
+	}
+	return s.subscribeTime + s.allowance + delay
 }
 
 // computeSubscribeTime returns when the next Subscribe to s is due.

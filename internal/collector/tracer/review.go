@@ -165,7 +165,7 @@ func (t *Tracer) analyze(summary *proof.Prover) {
 		switch {
 		case balance.GetScope() == pb.CountScope_path_scope:
 			pathCount += count + balance.GetOverdueCount()
-		case balance.GetScope() != pb.CountScope_span_scope && proof.HasWildcard(t.origins[0].GetSelector()):
+		case balance.GetScope() != pb.CountScope_span_scope && t.isWildcard():
 			count += balance.GetUnaccountedCount()
 			sectionCount += count
 		default:

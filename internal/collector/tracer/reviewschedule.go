@@ -34,12 +34,20 @@ func (t *Tracer) classifyStatus(s *session, status *pb.HopStatus) evidenceChange
 	isProving := t.phase == proving || t.isStopUnconfirmed()
 	switch {
 	case s.status.GetEpoch() != status.GetEpoch():
-		return moderateChange
+		return t.classifyStateChange(s)
 	case isProving && (r.needsSighting || len(r.pending) > 0 || (r.needsHints && !s.isOnPath)):
 		// Its clock sample may displace one that a premise rested on.
 		return minorChange
 	}
 	return noChange
+}
+
+// classifyStateChange returns the change by a new state or epoch of s. That of a hint concerns only the premises.
+func (t *Tracer) classifyStateChange(s *session) evidenceChange {
+	if s.isOnPath || s.isCountingStandby {
+		return moderateChange
+	}
+	return minorChange
 }
 
 // classifyBatch returns the change by batch. completesRound is set if it has let the watermark of the latest round pass.
@@ -97,12 +105,17 @@ func (t *Tracer) computeAwaitTimeout() time.Duration {
 	}
 	startTime := max(t.review.time, t.loss.roundTime, t.ending.closeTime)
 	if t.phase == proving && t.review.change == minorChange {
-		// The status that goes with a fetch overtakes the watermark.
+		// The request may be yet to be sent, and the status that goes with a fetch overtakes the watermark.
 		for _, s := range t.sessions {
-			if s.isAwaited() {
+			switch {
+			case !s.isAwaited():
+			case s.fetches.oldestTime != unset:
 				startTime = max(startTime, s.fetches.oldestTime)
+			case s.needs.fetchTime <= t.now+timing.driftMargin:
+				startTime = t.now
 			}
 		}
+		startTime = min(startTime, t.review.time+timing.idleReviewInterval)
 	}
 	return startTime + timing.awaitedReviewInterval
 }
@@ -118,7 +131,8 @@ func (t *Tracer) awaitsPremises() bool {
 		switch s := t.findSession(premise.switchID); {
 		case s == nil || s.isDown:
 		case premise.isAnswered || s.stateTime > t.review.time:
-			hasAnswer = true
+			// The hints are all asked at once, so the answer of one reveals no further request.
+			hasAnswer = hasAnswer || s.isOnPath || s.isCountingStandby
 		case premise.dueTime <= t.now && s.state == pb.ArmState_armed:
 			return true
 		default:

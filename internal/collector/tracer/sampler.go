@@ -6,7 +6,6 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/verdict/evidence"
 	"github.com/curiocloud/hoptrace/internal/verdict/fact"
-	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -89,7 +88,7 @@ func (t *Tracer) buildTenantCounters(s *session) (samplers []*pb.Sampler) {
 // findUncountedOrigin returns an origin of a wildcard at s whose agent does not count its unmarkable packets, or nil.
 func (t *Tracer) findUncountedOrigin(s *session) *origin {
 	for _, o := range t.origins {
-		if o.session == s && !t.plan.GetProbe() && evidence.LacksMatchCounts(o.sampler) && proof.HasWildcard(t.origins[0].GetSelector()) {
+		if o.session == s && !t.plan.GetProbe() && evidence.LacksMatchCounts(o.sampler) && t.isWildcard() {
 			return o
 		}
 	}

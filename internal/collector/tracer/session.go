@@ -20,8 +20,6 @@ type session struct {
 	isHint bool
 	// hasForwarded and hasDelivered are set once a status of any epoch has told of marks that left for a tunnel or a port.
 	hasForwarded, hasDelivered bool
-	// hasDenied is set once it has logged a denial by a rule.
-	hasDenied bool
 	// hasLostDeliveryCounts is set once the switch has restarted after a delivery.
 	hasLostDeliveryCounts bool
 	// isCountingStandby is set if it counts because it may have taken over the address of another switch.
@@ -57,6 +55,8 @@ type session struct {
 	// agentEndTime is since when connections have failed without a timeout: the host answers, and its agent does not run.
 	// An agent that keeps crashing before it is armed renews it only until timing.refusalTimeout after firstAgentEndTime.
 	agentEndTime, firstAgentEndTime time.Duration
+	// sharedOutage is for how long all collectors have failed to reach the switch, while it is unreachable.
+	sharedOutage time.Duration
 	// isDown is set while the switch is unreachable and all collectors have given it up.
 	isDown bool
 	// isReachedByOthers is set if another collector has reached the switch since it became unreachable for this one.
@@ -197,7 +197,6 @@ func (s *session) acceptStatus(now time.Duration, status *pb.HopStatus, epoch *e
 // they were held, and asking for the missing ones again would double the work of the drain. See journal/backlog-drain.md.
 func (s *session) acceptBatch(now time.Duration, batch *pb.RecordBatch) (delay time.Duration) {
 	s.heardTime, s.isOnPath = now, s.isOnPath || len(batch.GetSequenceDeltas()) > 0
-	s.hasDenied = s.hasDenied || hasLoggedDenial(batch)
 	f := &s.fetches
 	if batch.GetWatermark() != nil {
 		f.unansweredCount = 0
@@ -233,6 +232,14 @@ func (s *session) acceptFailure(now time.Duration, cause error) {
 		// No reply to an earlier request shows that the subscription exists again.
 		s.unansweredSince = now
 	}
+}
+
+// measureOutage returns for how long the switch has been unreachable, for this collector or for all.
+func (s *session) measureOutage(now time.Duration) time.Duration {
+	if s.state != pb.ArmState_unreachable {
+		return 0
+	}
+	return max(s.sharedOutage, now-s.unansweredSince)
 }
 
 // hasLocalFailure reports whether only the collector's own failure makes the switch unreachable.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/flow"
-	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -100,7 +99,7 @@ func (t *Tracer) grantPreparedSample(grants []*pb.Grant, takers []*origin) []*pb
 	case !t.plan.GetTraceReplies():
 	case reply == forward || !reply.isOpen():
 		return grants
-	case !reply.hasMatched && reply.GetFollowsDeliveries() && proof.HasWildcard(forward.GetSelector()) && forward.discovery.grantTime < reply.firstOpenTime:
+	case !reply.hasMatched && reply.GetFollowsDeliveries() && forward.isWildcard && forward.discovery.grantTime < reply.firstOpenTime:
 		// The origin has missed the reply to the first delivery, and that connection may have no other.
 		return t.grantDiscoveryIDs(grants, forward, 1)
 	case !reply.hasMatched:

@@ -10,6 +10,8 @@ var timing = struct {
 	// Requests. An unanswered one is repeated after retryDelay, or after reconnectDelay if the connection broke. The
 	// delay doubles up to maxRetryDelay, and that of a fetch up to maxFetchRetryDelay.
 	retryDelay, reconnectDelay, maxRetryDelay, fetchRetryDelay, maxFetchRetryDelay time.Duration
+	// A switch that no collector has reached for longOutage is asked every longOutageRetryDelay.
+	longOutage, longOutageRetryDelay time.Duration
 	// A switch counts as unreachable after answerTimeout, and another collector tries it too after secondDriverDelay.
 	answerTimeout, secondDriverDelay time.Duration
 	// A switch is asked every unsettledPollInterval while a rule is not live, because a status may be lost and a refused
@@ -101,6 +103,7 @@ var timing = struct {
 
 	retryDelay: 500 * time.Millisecond, reconnectDelay: 50 * time.Millisecond, maxRetryDelay: 2 * time.Second,
 	fetchRetryDelay: time.Second, maxFetchRetryDelay: 4 * time.Second,
+	longOutage: 15 * time.Second, longOutageRetryDelay: 10 * time.Second,
 	answerTimeout: 2 * time.Second, secondDriverDelay: 3 * time.Second,
 	unsettledPollInterval: 2 * time.Second, idleTimeout: 40 * time.Second, statusPollInterval: 100 * time.Millisecond,
 	maxClockUncertainty: 20 * time.Millisecond, maxBacklogWait: 10 * time.Second,

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -24,7 +23,7 @@ const (
 func (t *Tracer) hasManyReplyPorts() bool {
 	portCount := 0
 	for _, o := range t.origins {
-		if o.isReply() && !o.isUnusedPrediction() && o.closeState != pb.SamplerState_sampler_port_removed && proof.HasWildcard(o.GetSelector()) {
+		if o.isReply() && !o.isUnusedPrediction() && o.closeState != pb.SamplerState_sampler_port_removed && o.isWildcard {
 			portCount++
 		}
 	}

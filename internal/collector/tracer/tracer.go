@@ -115,6 +115,7 @@ type Tracer struct {
 	nextLookupTime time.Duration
 	watchedUntil   time.Duration
 	silentLinks    []silentLink
+	openedHints    hintSet
 	// probePauseTime is since when every sampler has kept its last probes.
 	probePauseTime time.Duration
 

@@ -1112,6 +1112,8 @@ type HopStatus struct {
 	HasDelivered bool `protobuf:"varint,17,opt,name=has_delivered,json=hasDelivered,proto3" json:"has_delivered,omitempty"`
 	// The hop has discarded a marked packet, has skipped a packet ID, or has had a packet arrive before the previous one left.
 	SuspectsLoss bool `protobuf:"varint,18,opt,name=suspects_loss,json=suspectsLoss,proto3" json:"suspects_loss,omitempty"`
+	// Rules have denied the first 16 or more marked packets, and the hop has had no other sign of loss and passed no packet.
+	DeniesAllPackets bool `protobuf:"varint,220,opt,name=denies_all_packets,json=deniesAllPackets,proto3" json:"denies_all_packets,omitempty"`
 	// How often, up to 3 times, marked packets have stopped leaving for ports for much longer than their mean interval.
 	DeliveryGapCount uint32 `protobuf:"varint,41,opt,name=delivery_gap_count,json=deliveryGapCount,proto3" json:"delivery_gap_count,omitempty"`
 	// The switches that marked packets have arrived from.
@@ -1367,6 +1369,13 @@ func (x *HopStatus) GetHasDelivered() bool {
 func (x *HopStatus) GetSuspectsLoss() bool {
 	if x != nil {
 		return x.SuspectsLoss
+	}
+	return false
+}
+
+func (x *HopStatus) GetDeniesAllPackets() bool {
+	if x != nil {
+		return x.DeniesAllPackets
 	}
 	return false
 }
@@ -1953,7 +1962,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\xa9\f\n" +
+	"\x14_stored_record_count\"\xd8\f\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1989,7 +1998,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x12pending_ring_count\x18\x1a \x01(\rR\x10pendingRingCount\x12&\n" +
 	"\x0fnext_switch_ids\x18\x10 \x03(\tR\rnextSwitchIds\x12#\n" +
 	"\rhas_delivered\x18\x11 \x01(\bR\fhasDelivered\x12#\n" +
-	"\rsuspects_loss\x18\x12 \x01(\bR\fsuspectsLoss\x12,\n" +
+	"\rsuspects_loss\x18\x12 \x01(\bR\fsuspectsLoss\x12-\n" +
+	"\x12denies_all_packets\x18\xdc\x01 \x01(\bR\x10deniesAllPackets\x12,\n" +
 	"\x12delivery_gap_count\x18) \x01(\rR\x10deliveryGapCount\x12.\n" +
 	"\x13previous_switch_ids\x18\x13 \x03(\tR\x11previousSwitchIds\x129\n" +
 	"\rlive_counters\x18\x14 \x03(\v2\x14.hoptrace.v1.CounterR\fliveCounters\x126\n" +
