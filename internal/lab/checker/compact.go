@@ -7,15 +7,12 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
+	"github.com/curiocloud/hoptrace/internal/util/packetset"
 	"github.com/curiocloud/hoptrace/mark"
 )
 
-// maxJoinDelay is the longest time on a link and in a receive queue after which a fingerprint still identifies a packet.
-const maxJoinDelay = mark.CompactKeyLifetime / 2
-
 // isAttributable reports whether the stored records show that the record of hop with sequence is of this trace. That of a
-// packet which arrived with the compact mark needs the leave of the previous hop, its own arrive, and the clocks of the
-// epochs up to there. No collector can read the clock of an epoch that has ended, by a restart or in an outage.
+// packet which arrived with the compact mark needs the leave of the previous hop, and its own arrive.
 func (c *traceCheck) isAttributable(hop *hopTruth, epoch *epochTruth, sequence int, stored *storedRecords) bool {
 	if sequence >= len(epoch.Records) || epoch.Records[sequence].HandoverNumber == 0 {
 		return !hop.mayHaveCompactVisits()
@@ -35,13 +32,9 @@ func (c *traceCheck) isAttributable(hop *hopTruth, epoch *epochTruth, sequence i
 		}
 		isArrive := record.Kind == uint8(arrival.Action.GetRecordKind())
 		hasLeave := p.has(func(sent *event) bool {
-			return sent.Action == ledger.Sent && sent.IsCompact && arrival.receives(sent) && stored.hasAllRecords(sent, packetID) &&
-				arrival.time.Sub(sent.time) <= maxJoinDelay
+			return sent.Action == ledger.Sent && sent.IsCompact && arrival.receives(sent) && stored.hasAllRecords(sent, packetID)
 		})
-		mayLackClock := len(c.listLongOutages()) > 0 || p.has(func(e *event) bool {
-			return e.IsCompact && e.HopIndex <= arrival.HopIndex && e.hop.findRestart(e.time) != never
-		})
-		return !hasLeave || mayLackClock || (!isArrive && !stored.hasAllRecords(arrival, packetID))
+		return !hasLeave || (!isArrive && !stored.hasAllRecords(arrival, packetID))
 	})
 }
 
@@ -53,12 +46,52 @@ func (c *traceCheck) isCompactMarkUnread(e *event) bool {
 // mayStandForLostRetransmission reports whether p crossed the link of sent without its mark, and the link lost packets of
 // its flow, one of which may equal p. No tracer can tell which of the two arrived.
 func (c *traceCheck) mayStandForLostRetransmission(p *packetTruth, sent *event) bool {
+	if sent.Action != ledger.Sent || p.mark == nil {
+		return false
+	}
 	reply := p.mark.Reply
 	hasRetransmissions := slices.ContainsFunc(c.listNetworkFaults(p.mark.hop.SwitchID, reply), func(fault *history.NetworkFault) bool {
 		return fault.Fault.Kind == vswitch.FaultRetransmit
 	})
 	return hasRetransmissions && p.has(func(arrival *event) bool { return arrival.receives(sent) && arrival.MarkMissing }) &&
 		c.index.ListFlowCounts(c.trace, reply).CountLostOnLink(c.getCountSpan(), sent.hop.SwitchID, sent.Peer) > 0
+}
+
+// checkEachPacket calls check for each of packetIDs, and returns the first error. Equal packets with the compact mark are
+// interchangeable, so one that passes may take the place of one that fails, if it is not in packetIDs itself.
+func (c *traceCheck) checkEachPacket(packetIDs packetset.Set, check func(packetID int) error) error {
+	var substituteIDs []int
+	isSubstitute := func(otherID int) bool {
+		return !packetIDs.Contains(otherID) && !slices.Contains(substituteIDs, otherID) && check(otherID) == nil
+	}
+	for packetID := range packetIDs.All() {
+		err := check(packetID)
+		if err == nil {
+			continue
+		}
+		equalIDs := c.listEqualPackets(packetID)
+		index := slices.IndexFunc(equalIDs, isSubstitute)
+		if index < 0 {
+			return err
+		}
+		substituteIDs = append(substituteIDs, equalIDs[index])
+	}
+	return nil
+}
+
+// listEqualPackets returns packetID and the packets that left a hop with the same compact mark.
+func (t *truth) listEqualPackets(packetID int) []int {
+	equalIDs := []int{packetID}
+	for index := 0; index < len(equalIDs); index++ {
+		for _, hop := range t.hops {
+			for _, pair := range hop.EqualPackets {
+				if side := slices.Index(pair[:], mark.PacketID(equalIDs[index])); side >= 0 && !slices.Contains(equalIDs, int(pair[1-side])) {
+					equalIDs = append(equalIDs, int(pair[1-side]))
+				}
+			}
+		}
+	}
+	return equalIDs
 }
 
 func (h *hopTruth) mayHaveCompactVisits() bool {

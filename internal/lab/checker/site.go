@@ -28,7 +28,7 @@ func (c *traceCheck) checkSite(site *pb.LossSite, reply bool) error {
 	if site.GetReceiverNicDropped() && c.index.GetSwitch(site.GetSwitchId()).ReceiveDropCount == 0 {
 		return errors.New("receiver_nic_dropped is set, but that NIC discarded nothing")
 	}
-	for packetID := range packetIDs.All() {
+	return c.checkEachPacket(packetIDs, func(packetID int) error {
 		packet := c.getPacket(packetID, reply)
 		if packet == nil {
 			return fmt.Errorf("packet %d was not marked in this direction", packetID)
@@ -36,8 +36,8 @@ func (c *traceCheck) checkSite(site *pb.LossSite, reply bool) error {
 		if err := c.checkLoss(site, packet, packetID); err != nil {
 			return fmt.Errorf("packet %d: %w", packetID, err)
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // checkLoss returns nil if any copy or fragment of packet was lost at site, with evidence.
@@ -47,7 +47,7 @@ func (c *traceCheck) checkLoss(site *pb.LossSite, packet *packetTruth, packetID 
 		switch e := &packet.events[index]; {
 		case site.GetKind() == pb.SiteKind_before_hop:
 			if e.hop.SwitchID == site.GetPreviousSwitchId() && e.Peer == site.GetSwitchId() &&
-				(packet.isLostOnLink(e) || e.Action == ledger.Sent && c.mayStandForLostRetransmission(packet, e)) &&
+				(packet.isLostOnLink(e) || c.mayStandForLostRetransmission(packet, e)) &&
 				cmp.Or(site.GetDrop().GetReason(), pb.DropReason_unknown) == pb.DropReason_unknown {
 				err = c.checkLinkEvidence(packet, packetID, e)
 			}

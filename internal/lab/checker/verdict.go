@@ -143,10 +143,13 @@ func (c *traceCheck) checkDirection(direction *pb.DirectionResult) error {
 			return fmt.Errorf("packet %d has the state lost and is in no loss site", packetID)
 		}
 	}
-	for packetID := range idsByState[pb.Fate_delivered].All() {
+	if err := c.checkEachPacket(idsByState[pb.Fate_delivered], func(packetID int) error {
 		if err := c.checkDelivered(packetID, reply); err != nil {
 			return fmt.Errorf("packet %d is reported as delivered, but %w", packetID, err)
 		}
+		return nil
+	}); err != nil {
+		return err
 	}
 	for packetID := range idsByState[pb.Fate_discovery].All() {
 		if err := c.checkDiscovery(direction, packetID); err != nil {
@@ -271,7 +274,7 @@ func (c *traceCheck) checkGraph(direction *pb.DirectionResult) error {
 			})),
 			checkCount("arrived_count", edge.GetArrivedCount(), countAt(to, func(_ *packetTruth, e *event) bool { return e.isArrival() && e.Peer == from.GetSwitchId() })),
 			checkCount("lost_count", edge.GetLostCount(), countAt(from, func(p *packetTruth, e *event) bool {
-				return e.Peer == to.GetSwitchId() && (p.isLostOnLink(e) || p.isLostUnmarkedOnSameLink(e))
+				return e.Peer == to.GetSwitchId() && (p.isLostOnLink(e) || p.isLostUnmarkedOnSameLink(e) || c.mayStandForLostRetransmission(p, e))
 			})),
 		); err != nil {
 			return fmt.Errorf("edge from %s to %s: %w", from.GetSwitchId(), to.GetSwitchId(), err)

@@ -68,6 +68,8 @@ type Builder struct {
 	flows        []*ledger.FlowCounts
 	flowsByPoint map[vswitch.FlowPoint]*ledger.FlowCounts
 	deferredHops map[*ledger.Hop]*deferredHop
+	// firstSenders has the first packet that left a hop with the compact mark and a fingerprint.
+	firstSenders map[hopFingerprint]mark.PacketID
 }
 
 type switchState struct {
@@ -115,11 +117,12 @@ func (b *Builder) Record(event vswitch.Event) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	hop := b.ensureHop(b.ensureSwitch(event.Switch), event.Tag)
-	if hop.AddEvent(ledger.Time(event.Time), event.PacketID, detail); !event.IsDeferred {
-		return
+	hop.AddEvent(ledger.Time(event.Time), event.PacketID, detail)
+	if detail.IsCompact && detail.Action == ledger.Sent {
+		b.addCompactLeave(hop, &event)
 	}
-	if arrivals := b.ensureDeferredHop(hop).arrivals; detail.Action == ledger.Arrived && detail.IsCompact {
-		arrivals[event.Fingerprint] = append(arrivals[event.Fingerprint], packetVisit{event.PacketID, event.HopIndex})
+	if event.IsDeferred {
+		b.ensureDeferredHop(hop).addEvent(&event)
 	}
 }
 
@@ -203,7 +206,7 @@ func (b *Builder) RecordTracer(event *TracerEvent) {
 	case ArmingConfirmed:
 		b.ensureHop(state, event.Tag).AddStatus(eventTime, &pb.HopStatus{State: pb.ArmState_armed, Epoch: event.Epoch})
 	case BatchSent:
-		b.addCompactRecords(b.ensureHop(state, event.Tag), event.Batch)
+		b.addCompactRecords(b.ensureHop(state, event.Tag), event)
 		b.ensureHop(state, event.Tag).AddBatch(eventTime, event.Collector, event.Batch, func(time.Duration) ledger.Time { return ledger.Time(event.WatermarkTime) })
 	case WorkerStalled:
 		state.Stalls = append(state.Stalls, ledger.Stall{Start: eventTime.Add(-event.Duration), End: eventTime})

@@ -2,26 +2,46 @@ package eventlog
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curiocloud/hoptrace/agent/wire"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
+	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // A switch cannot say whether a deferred event gets a record. This file finds that out from the records that were handed
 // over. The record of a compact visit has a visit number in place of a packet ID, and is joined to the ledger's packet
-// by the fingerprint of its arrival.
+// by the fingerprint and the time of its arrival.
 
 // unknownGapTime dates a gap that stands for no known event. It precedes every packet.
 const unknownGapTime ledger.Time = 1
 
+// maxHookDuration is the longest time between the record of an arrival and its event. Equal packets of other traces are further away.
+const maxHookDuration = time.Second
+
 // deferredHop is what the join needs beyond a ledger.Hop.
 type deferredHop struct {
-	// arrivals has the marked packets that arrived with a compact mark, by fingerprint, in the order of time.
-	arrivals map[uint32][]packetVisit
-	// fingerprints has those of the records of compact visits.
-	fingerprints map[recordPosition]uint32
+	// arrivals has the marked packets that arrived with a compact mark, by fingerprint.
+	arrivals     map[uint32][]compactArrival
+	visitRecords map[recordPosition]visitRecord
+}
+
+type compactArrival struct {
+	packetVisit
+	time time.Duration
+}
+
+// visitRecord is what a ledger.Record lacks of the record of a compact visit.
+type visitRecord struct {
+	fingerprint uint32
+	time        time.Duration
+}
+
+type hopFingerprint struct {
+	hop         *ledger.Hop
+	fingerprint uint32
 }
 
 type packetVisit struct {
@@ -44,17 +64,50 @@ func (b *Builder) ensureDeferredHop(hop *ledger.Hop) *deferredHop {
 		b.deferredHops = map[*ledger.Hop]*deferredHop{}
 	}
 	if b.deferredHops[hop] == nil {
-		b.deferredHops[hop] = &deferredHop{arrivals: map[uint32][]packetVisit{}, fingerprints: map[recordPosition]uint32{}}
+		b.deferredHops[hop] = &deferredHop{arrivals: map[uint32][]compactArrival{}, visitRecords: map[recordPosition]visitRecord{}}
 	}
 	return b.deferredHops[hop]
 }
 
-func (b *Builder) addCompactRecords(hop *ledger.Hop, batch *pb.RecordBatch) {
-	for record := range wire.Records(batch) {
-		if record.PacketID.IsVisitNumber() {
-			b.ensureDeferredHop(hop).fingerprints[recordPosition{batch.GetEpoch(), record.Sequence}] = record.Fingerprint
+func (d *deferredHop) addEvent(event *vswitch.Event) {
+	if event.Kind == vswitch.EventArrived && event.Mark == vswitch.MarkCompact {
+		d.arrivals[event.Fingerprint] = append(d.arrivals[event.Fingerprint], compactArrival{packetVisit{event.PacketID, event.HopIndex}, event.Time})
+	}
+}
+
+// addCompactLeave notes in hop if the packet of sent equals an earlier one.
+func (b *Builder) addCompactLeave(hop *ledger.Hop, sent *vswitch.Event) {
+	if b.firstSenders == nil {
+		b.firstSenders = map[hopFingerprint]mark.PacketID{}
+	}
+	key := hopFingerprint{hop, sent.Fingerprint}
+	if firstID, found := b.firstSenders[key]; !found {
+		b.firstSenders[key] = sent.PacketID
+	} else if firstID != sent.PacketID {
+		hop.EqualPackets = append(hop.EqualPackets, [2]mark.PacketID{firstID, sent.PacketID})
+	}
+}
+
+func (b *Builder) addCompactRecords(hop *ledger.Hop, sent *TracerEvent) {
+	visitTimes := sent.VisitTimes
+	for record := range wire.Records(sent.Batch) {
+		if record.PacketID.IsVisitNumber() && len(visitTimes) > 0 {
+			b.ensureDeferredHop(hop).visitRecords[recordPosition{sent.Batch.GetEpoch(), record.Sequence}] = visitRecord{record.Fingerprint, visitTimes[0]}
+			visitTimes = visitTimes[1:]
 		}
 	}
+}
+
+// findArrival returns the arrival that is nearest to arrive and not in taken, and adds it there.
+func (d *deferredHop) findArrival(arrive visitRecord, taken map[*compactArrival]bool) (nearest *compactArrival) {
+	arrivals, minDistance := d.arrivals[arrive.fingerprint], maxHookDuration
+	for index := range arrivals {
+		if distance := (arrivals[index].time - arrive.time).Abs(); distance < minDistance && !taken[&arrivals[index]] {
+			nearest, minDistance = &arrivals[index], distance
+		}
+	}
+	taken[nearest] = true
+	return nearest
 }
 
 // joinRecords returns a copy of hop in which each deferred event with a record has its epoch, each record of a compact
@@ -83,17 +136,16 @@ func (d *deferredHop) joinRecords(hop *ledger.Hop, standingRules []ledger.Rule) 
 // identifyRecords returns the records of epoch without visit numbers.
 func (d *deferredHop) identifyRecords(epoch *ledger.Epoch) ledger.Records {
 	records := slices.Clone(epoch.Records)
-	visitsByNumber, arrivalCounts := map[mark.PacketID]packetVisit{}, map[uint32]int{}
+	visitsByNumber, taken := map[mark.PacketID]packetVisit{}, map[*compactArrival]bool{}
 	for sequence := range records {
 		record := &records[sequence]
 		if !record.PacketID.IsVisitNumber() {
 			continue
 		}
 		if pb.EventKind(record.Kind) == pb.EventKind_arrive {
-			fingerprint := d.fingerprints[recordPosition{epoch.Epoch, uint32(sequence)}]
 			delete(visitsByNumber, record.PacketID)
-			if arrivals, index := d.arrivals[fingerprint], arrivalCounts[fingerprint]; index < len(arrivals) {
-				visitsByNumber[record.PacketID], arrivalCounts[fingerprint] = arrivals[index], index+1
+			if arrival := d.findArrival(d.visitRecords[recordPosition{epoch.Epoch, uint32(sequence)}], taken); arrival != nil {
+				visitsByNumber[record.PacketID] = arrival.packetVisit
 			}
 		}
 		visit, isOwn := visitsByNumber[record.PacketID]

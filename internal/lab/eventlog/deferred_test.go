@@ -22,7 +22,7 @@ func TestRecordsOfCompactVisitsAreJoinedByFingerprint(t *testing.T) {
 	}
 	// The rows are a packet of another trace, one of this trace, and a record of a packet that the switch never had.
 	firstVisit := uint32(mark.FirstVisitNumber)
-	builder.RecordTracer(&TracerEvent{Kind: BatchSent, Time: time.Second, Switch: "b", Tag: tag, Batch: &pb.RecordBatch{
+	builder.RecordTracer(&TracerEvent{Kind: BatchSent, Time: time.Second, Switch: "b", Tag: tag, VisitTimes: []time.Duration{1, loggedID}, Batch: &pb.RecordBatch{
 		Epoch: epoch, SequenceDeltas: []uint32{0, 1, 1}, PacketIds: []uint32{firstVisit, firstVisit + 1, 3}, Fingerprints: []uint32{5, ownFingerprint, 6},
 		TimeDeltas: make([]int64, 3), Sizes: make([]uint32, 3), EventIndexes: make([]uint32, 3), FlowIndexes: make([]uint32, 3),
 		Events: []*pb.Event{{Kind: pb.EventKind_arrive, HopIndex: 1}},

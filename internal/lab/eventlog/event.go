@@ -79,11 +79,12 @@ type TracerEvent struct {
 	DriverID  uint64
 	RuleID    uint64
 	RuleKind  agent.RuleKind
-	// Of Batch, a file keeps the sequence number, packet ID, event kind and hop index of each record, the
+	// Of Batch, a file keeps the sequence number, packet ID, fingerprint, event kind and hop index of each record, the
 	// sequence numbers of the gaps, and the watermark's record count.
 	Batch *pb.RecordBatch
-	// WatermarkTime is in lab time.
+	// WatermarkTime is in lab time. So is VisitTimes, which has the time of each record of Batch with a visit number.
 	WatermarkTime time.Duration
+	VisitTimes    []time.Duration
 	Counts        Counts
 	Duration      time.Duration
 	Sampler       ledger.SamplerLimits

@@ -154,6 +154,12 @@ func (c *codec) codeTracer(event *TracerEvent) {
 		}
 		c.codeBatch(event.Batch)
 		c.codeWatermark(event)
+		for index := range codeLength(c, &event.VisitTimes) {
+			visitTime := event.VisitTimes[index]
+			if c.codeTime(&visitTime, event.Time); c.isDecoding {
+				event.VisitTimes[index] = visitTime
+			}
+		}
 	}
 }
 

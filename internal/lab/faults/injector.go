@@ -75,6 +75,7 @@ type Injector struct {
 	config                    Config
 	plan                      atomic.Pointer[Plan]
 	agentClock, datapathClock pausableClock
+	visitClocks               visitClocks
 
 	// stateMutex guards the fields below, and is held while an agent starts or stops.
 	stateMutex   sync.Mutex

@@ -67,6 +67,7 @@ func (l *Link) recordDelivery(delivered *envelope) {
 		for _, sampler := range message.GetSamplers() {
 			l.injector.record(eventlog.TracerEvent{Kind: eventlog.SamplerRequested, Tag: event.Tag, Epoch: sampler.GetGrantEpoch(), Sampler: ledger.NewSamplerLimits(sampler)})
 		}
+		l.injector.visitClocks.noteClaims(message, l.lifetime.clock)
 		event.Kind, event.Collector, event.DriverID = eventlog.SubscribeReceived, l.collector, message.GetDriverId()
 	case *pb.HopStatus:
 		for _, ended := range message.GetEndedEpochs() {
@@ -83,6 +84,7 @@ func (l *Link) recordDelivery(delivered *envelope) {
 		if watermark := message.GetWatermark(); watermark != nil {
 			event.WatermarkTime = delivered.origin.clock.convertToLabTime(watermark.GetTime())
 		}
+		event.VisitTimes = l.injector.visitClocks.convertVisitTimes(message)
 		if !delivered.isCopy {
 			delivered.origin.sentRecordCount.Add(uint64(len(message.GetPacketIds())))
 		}

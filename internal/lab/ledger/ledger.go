@@ -125,6 +125,8 @@ type Hop struct {
 	Events   Events   `json:"events,omitempty"`
 	Rules    []Rule   `json:"rules,omitempty"`
 	Epochs   []*Epoch `json:"epochs,omitempty"`
+	// EqualPackets has each packet that left with the compact mark and the fingerprint of an earlier one, after that one.
+	EqualPackets [][2]mark.PacketID `json:"equal_packets,omitempty"`
 	// Collectors names every collector that subscribed to the trace here.
 	Collectors []string `json:"collectors,omitempty"`
 	// Drivers has each state machine of those collectors. A collector has one at a time.

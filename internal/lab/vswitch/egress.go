@@ -106,7 +106,9 @@ func (s *Switch) transmit(j *job, sent wireMark, isOriginal bool) {
 		next.truth = j.getNextTruth()
 		event = s.newOutputEvent(j, EventSent, isOriginal)
 		event.NextVisitID, event.Mark, event.LinkMark = next.truth.visitID, sent.getState(), received.getState()
-		event.Receiver = j.receiver
+		if event.Receiver = j.receiver; sent.isCompact {
+			event.Fingerprint = j.frame.ComputeFingerprint()
+		}
 	}
 	j.datagram = next.append(j.datagram)
 

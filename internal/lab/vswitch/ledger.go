@@ -115,7 +115,7 @@ type Event struct {
 	Size           uint16 `json:"size"`
 	FragmentOffset uint16 `json:"fragment_offset,omitempty"`
 	FragmentLength uint16 `json:"fragment_length,omitempty"`
-	// Fingerprint is set with EventArrived if Mark is MarkCompact.
+	// Fingerprint is set with EventArrived and EventSent if Mark is MarkCompact.
 	Fingerprint uint32 `json:"fingerprint,omitempty"`
 	// Mark is the state in which the mark arrived, or with EventSent and EventWithheld the state in which Switch
 	// sent it. LinkMark is set with EventSent: the state after the faults of the link.

@@ -74,14 +74,14 @@ func TestFalseMarkSpreadsAndStaysOutOfTheLedger(t *testing.T) {
 	})
 }
 
-func TestMarkedRetransmissionGetsNoCompactMark(t *testing.T) {
+func TestRetransmissionEqualsItsOriginal(t *testing.T) {
 	runNetwork(t, func(n *network) {
 		n.useCompactMarks(pb.Link_vxlan, 0)
 		n.inject("a", vswitch.Fault{Kind: vswitch.FaultRetransmit, Delay: time.Second})
 		n.startTrace(testFlow, 2, false)
 		n.send(packet.Template{Flow: testFlow}, 1)
 		n.checkEvents("a sent b mark=compact", "b sent c mark=compact deferred", "c delivered server/eth0 mark=compact deferred",
-			"a sent b mark=absent", "b sent c mark=absent unlogged", "c delivered server/eth0 mark=absent unlogged")
+			"a sent b mark=compact", "b sent c mark=compact deferred", "c delivered server/eth0 mark=compact deferred")
 		n.checkDeliveryCount(2)
 		if first, second := n.deliveries[0].frame.ComputeFingerprint(), n.deliveries[1].frame.ComputeFingerprint(); first != second {
 			t.Errorf("fingerprints = %#x and %#x, expected equal ones", first, second)
