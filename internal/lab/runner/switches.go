@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"time"
@@ -40,7 +41,10 @@ func newSwitchFleet(running *cluster.Cluster, plan *topology.Plan) (*switchFleet
 		return nil, err
 	}
 	for index, member := range plan.Switches {
-		fleet.processIndexes[member.ID] = index % len(nodes)
+		if fleet.processIndexes[member.ID] = index % len(nodes); plan.Scenario.Cluster.UsesTrunks {
+			node := nodes[index%len(nodes)]
+			fleet.addresses[index].Trunk = netip.AddrPortFrom(node.Host, node.FirstPort)
+		}
 	}
 	for _, node := range nodes[:min(len(nodes), len(plan.Switches))] {
 		processClient, err := switchhost.NewClient(node.Name, node.ServiceAddress(), running.Authority)

@@ -21,8 +21,10 @@ const (
 	MaxFlowCount      = 2_000_000
 	maxTraceCount     = 20_000_000
 	MaxCollectorCount = 64
-	maxVMCount        = 10_000_000
-	maxDuration       = 24 * time.Hour
+	// MaxTrunkProcessCount lets one poll of a switch process report all its trunks.
+	MaxTrunkProcessCount = 512
+	maxVMCount           = 10_000_000
+	maxDuration          = 24 * time.Hour
 )
 
 var (
@@ -101,6 +103,9 @@ func (v *validator) completeCluster(cluster *Cluster) {
 	checkChoice(v, "cluster.controller_count", cluster.ControllerCount, 1, 3, 5)
 	checkRange(v, "cluster.collector_count", cluster.CollectorCount, 1, MaxCollectorCount)
 	checkRange(v, "cluster.switch_process_count", cluster.SwitchProcessCount, 0, 4096)
+	if cluster.UsesTrunks {
+		checkRange(v, "cluster.switch_process_count", cluster.SwitchProcessCount, 1, MaxTrunkProcessCount)
+	}
 	checkRange(v, "cluster.transit_bound", cluster.TransitBound, 10*time.Millisecond, time.Minute)
 	checkRange(v, "cluster.attachment_period", cluster.AttachmentPeriod, time.Second, time.Hour)
 	if cluster.Retention != 0 {

@@ -59,6 +59,9 @@ func (s *Scenario) CountRequiredSwitches(role Role) int {
 }
 
 func (s *Scenario) checkSize() error {
+	if s.Cluster.UsesTrunks && s.Cluster.SwitchProcessCount > MaxTrunkProcessCount {
+		return fmt.Errorf("the scenario has %d switch processes with trunks, expected at most %d", s.Cluster.SwitchProcessCount, MaxTrunkProcessCount)
+	}
 	flowCount, traceCount, switchCount := 0, 0, 0
 	for _, group := range s.Flows {
 		for _, phase := range group.Arrivals {

@@ -36,6 +36,10 @@ type Cluster struct {
 	AttachmentPeriod   time.Duration `yaml:"attachment_period"`
 	// Retention is 0 for the controllers' default, which outlasts any run.
 	Retention time.Duration `yaml:"retention"`
+	// UsesTrunks lets each switch process batch the tunnel datagrams of all its switches. It is off by default because the
+	// switches then have no kernel queues of their own. Turn it on for a load that the machine cannot carry otherwise; see
+	// journal/lab-trunks.md for its gain.
+	UsesTrunks bool `yaml:"uses_trunks"`
 	// UsesBucket keeps the archive in an S3-compatible server that the lab starts, and not on the controllers.
 	UsesBucket bool `yaml:"uses_bucket"`
 	// The arguments are appended to each controller's or collector's command line.

@@ -31,12 +31,15 @@ const (
 	ReceivedCaptureFileName = "guests-received.pcap"
 )
 
-// Address is where a switch listens. Both addresses are IPv4.
+// Address is where a switch listens. The addresses are IPv4.
 type Address struct {
 	// Tunnel receives all three encapsulations on one socket. With port 0, the switch opens one socket for each,
 	// on its standard port, which takes two more file descriptors.
 	Tunnel netip.AddrPort `json:"tunnel"`
 	Agent  netip.AddrPort `json:"agent"`
+	// Trunk is set for all switches or for none. It is the UDP address of the switch's process, which then carries the
+	// datagrams of all its switches, and Tunnel only names the switch in captures.
+	Trunk netip.AddrPort `json:"trunk,omitzero"`
 }
 
 // Setup starts the switches of a process.
@@ -55,7 +58,7 @@ type Setup struct {
 	// PollInterval is how long a worker collects packets before it forwards them; 0 means DefaultPollInterval, or
 	// 4 ms from 256 switches on.
 	PollInterval time.Duration `json:"poll_interval,omitzero"`
-	// ReceiveBufferBytes is the SO_RCVBUF of each tunnel socket; 0 means DefaultReceiveBufferBytes.
+	// ReceiveBufferBytes is the SO_RCVBUF of each tunnel socket, or the capacity of each inbox; 0 means DefaultReceiveBufferBytes.
 	ReceiveBufferBytes int `json:"receive_buffer_bytes,omitzero"`
 	// Capture writes every tunnel datagram that the process sends to CaptureFileName, and the frames that its guests send
 	// and receive to the other two pcap files.

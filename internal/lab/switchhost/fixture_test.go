@@ -64,6 +64,8 @@ type testLab struct {
 	addresses   map[string]Address
 	lastAddress netip.Addr
 	processes   []*testProcess
+	// usesTrunks applies to startPair.
+	usesTrunks bool
 }
 
 type testProcess struct {

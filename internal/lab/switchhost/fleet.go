@@ -41,6 +41,8 @@ type fleet struct {
 	peers    map[netip.AddrPort]string
 	switches map[string]*hostedSwitch
 	workers  []*worker
+	// trunks is nil if each switch has tunnel sockets of its own.
+	trunks *trunkSet
 	// The captures are nil without Setup.Capture.
 	capture, sentCapture, receivedCapture *capture
 	recordFiles                           []*recordfile.File
@@ -100,6 +102,9 @@ func startFleet(ctx context.Context, config Config, authority *pki.Authority, cl
 	for _, w := range f.workers {
 		f.workerGroup.Go(w.run)
 	}
+	if f.trunks != nil {
+		f.workerGroup.Go(f.trunks.run)
+	}
 	return f, nil
 }
 
@@ -139,6 +144,12 @@ func (f *fleet) createSwitches(setup *Setup) error {
 	setup.ReceiveBufferBytes = cmp.Or(setup.ReceiveBufferBytes, DefaultReceiveBufferBytes)
 	if setup.Capture {
 		if err := f.openCaptures(); err != nil {
+			return err
+		}
+	}
+	if len(setup.Switches) > 0 && setup.Addresses[setup.Switches[0]].Trunk.IsValid() {
+		var err error
+		if f.trunks, err = newTrunkSet(f, setup.Addresses[setup.Switches[0]].Trunk); err != nil {
 			return err
 		}
 	}

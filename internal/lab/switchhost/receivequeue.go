@@ -13,8 +13,9 @@ import (
 type receiveQueue struct {
 	owner  *hostedSwitch
 	worker *worker
-	// sockets has one element, or one for each of tunnelLinks.
+	// sockets has one element, or one for each of tunnelLinks. With trunks it has none, and inbox is in use.
 	sockets []*tunnelSocket
+	inbox   inbox
 
 	// Only the worker's goroutine uses the remaining fields.
 	isStalled bool
@@ -34,6 +35,11 @@ type tunnelSocket struct {
 // openReceiveQueue needs isShared for each queue of a switch that has several.
 func openReceiveQueue(owner *hostedSwitch, w *worker, bufferBytes int, isShared bool) (*receiveQueue, error) {
 	q := &receiveQueue{owner: owner, worker: w}
+	w.queues = append(w.queues, q)
+	if w.fleet.trunks != nil {
+		q.inbox.capacityBytes, q.inbox.read = bufferBytes, q.readInbox
+		return q, nil
+	}
 	options := map[int]int{unix.SO_RCVBUF: bufferBytes, unix.SO_SNDBUF: DefaultReceiveBufferBytes, unix.SO_TIMESTAMPNS: 1}
 	if isShared {
 		options[unix.SO_REUSEPORT] = 1
@@ -47,7 +53,6 @@ func openReceiveQueue(owner *hostedSwitch, w *worker, bufferBytes int, isShared 
 			return nil, err
 		}
 	}
-	w.queues = append(w.queues, q)
 	return q, nil
 }
 
@@ -89,7 +94,7 @@ func (q *receiveQueue) completeDrains() {
 		q.receiveDatagrams(socket, socket.capacity)
 		q.countDrops(socket)
 	}
-	if q.worker.err != nil {
+	if q.readInbox(); q.worker.err != nil {
 		return
 	}
 	// The drops that a watermark reports must be in the log even if the process is killed next.
@@ -107,13 +112,10 @@ func (q *receiveQueue) receiveDatagrams(socket *tunnelSocket, maxCount int) (has
 	for totalCount := 0; totalCount < maxCount; totalCount += receiveBatchSize {
 		count, err := w.batch.receive(socket.descriptor)
 		w.fail(err)
-		w.receivedCount += uint64(count)
 		socket.hasReceived = socket.hasReceived || count > 0
 		for index := range count {
 			datagram, source, arrivalTime := w.batch.getDatagram(index)
-			receiveDelay := max(time.Since(arrivalTime), 0)
-			w.maxReceiveDelay = max(w.maxReceiveDelay, receiveDelay)
-			q.owner.ReceiveFromTunnel(w.fleet.findPeer(source), datagram, receiveDelay)
+			q.forwardDatagram(w.fleet.findPeer(source), datagram, max(time.Since(arrivalTime), 0))
 		}
 		if count < receiveBatchSize {
 			return false
@@ -121,6 +123,12 @@ func (q *receiveQueue) receiveDatagrams(socket *tunnelSocket, maxCount int) (has
 		q.countDrops(socket)
 	}
 	return true
+}
+
+func (q *receiveQueue) forwardDatagram(peer string, datagram []byte, receiveDelay time.Duration) {
+	q.worker.receivedCount++
+	q.worker.maxReceiveDelay = max(q.worker.maxReceiveDelay, receiveDelay)
+	q.owner.ReceiveFromTunnel(peer, datagram, receiveDelay)
 }
 
 // countDrops reports the datagrams that socket has discarded since the last call to the agent and the ledger.
@@ -133,17 +141,23 @@ func (q *receiveQueue) countDrops(socket *tunnelSocket) {
 	if q.worker.fail(err); err != nil || memory[unix.SK_MEMINFO_DROPS] == socket.dropCount {
 		return
 	}
-	newDropCount := uint64(memory[unix.SK_MEMINFO_DROPS] - socket.dropCount)
+	q.reportDrops(uint64(memory[unix.SK_MEMINFO_DROPS] - socket.dropCount))
 	socket.dropCount = memory[unix.SK_MEMINFO_DROPS]
-	q.worker.receiveDropCount += newDropCount
-	q.owner.CountReceiveDrops(newDropCount)
 }
 
-// setStalled leaves datagrams in the kernel's queue while isStalled is set.
+func (q *receiveQueue) reportDrops(dropCount uint64) {
+	if dropCount > 0 {
+		q.worker.receiveDropCount += dropCount
+		q.owner.CountReceiveDrops(dropCount)
+	}
+}
+
+// setStalled leaves datagrams in the sockets or the inbox while isStalled is set.
 func (q *receiveQueue) setStalled(isStalled bool) {
 	q.isStalled = isStalled
 	for _, socket := range q.sockets {
 		q.worker.fail(q.worker.poller.setEnabled(socket.descriptor, socket.handlerIndex, !isStalled))
 	}
-	q.completeDrains()
+	q.readInbox()
+	q.worker.draining = append(q.worker.draining, q)
 }

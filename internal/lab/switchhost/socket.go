@@ -72,6 +72,14 @@ func sendDatagram(descriptor int, destination netip.AddrPort, datagram []byte) e
 	return nil
 }
 
+// sendConnected is sendDatagram for a connected socket.
+func sendConnected(descriptor int, datagram []byte) error {
+	if _, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(descriptor), uintptr(unsafe.Pointer(&datagram[0])), uintptr(len(datagram))); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
 // convertPortOrder converts between host and network byte order.
 func convertPortOrder(port uint16) uint16 {
 	return binary.NativeEndian.Uint16([]byte{byte(port >> 8), byte(port)})

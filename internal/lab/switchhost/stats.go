@@ -36,6 +36,10 @@ func (f *fleet) collectStats() (*Stats, error) {
 	for _, stats := range workerStats {
 		total.Add(stats)
 	}
+	if f.trunks != nil {
+		lostCount, countErr := f.trunks.countLostPayloads()
+		total.ReceiveDropCount, err = total.ReceiveDropCount+lostCount, errors.Join(err, countErr)
+	}
 	return total, err
 }
 
@@ -81,7 +85,7 @@ func (q *receiveQueue) addStats(stats *Stats) {
 	for _, socket := range q.sockets {
 		q.countDrops(socket)
 	}
-	if q == q.owner.queues[0] {
+	if q.readInbox(); q == q.owner.queues[0] {
 		q.owner.addStats(stats)
 	}
 	q.owner.recordCounts()

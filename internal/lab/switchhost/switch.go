@@ -34,7 +34,9 @@ type hostedSwitch struct {
 	// queues[0] belongs to worker, and its sockets also send.
 	queues   []*receiveQueue
 	listener int
-	silence  silence
+	// trunkPeer is the switch itself in the fleet's trunks, if it has any.
+	trunkPeer *trunkPeer
+	silence   silence
 	// tapDescriptors is indexed by port name, and does not change after the start.
 	tapDescriptors map[string]int
 	// loadTLSConfig issues the agent's certificate at the first connection, so that an idle switch needs none.
@@ -74,6 +76,10 @@ func newHostedSwitch(workers []*worker, id string, setup *Setup) (*hostedSwitch,
 		}
 		s.queues = append(s.queues, queue)
 	}
+	if trunks := w.fleet.trunks; trunks != nil {
+		s.trunkPeer = trunks.peersByID[id]
+		s.trunkPeer.local = s
+	}
 	if s.listener, err = bindSocket(unix.SOCK_STREAM, s.address.Agent, map[int]int{unix.SO_REUSEADDR: 1}); err != nil {
 		return nil, err
 	}
@@ -82,10 +88,27 @@ func newHostedSwitch(workers []*worker, id string, setup *Setup) (*hostedSwitch,
 	return s, err
 }
 
-// Send implements vswitch.Underlay. The source address tells the receiver which switch sent the datagram.
-func (s *hostedSwitch) Send(peer string, link pb.Link, datagram []byte) error {
+// Send implements vswitch.Underlay.
+func (s *hostedSwitch) Send(peer string, link pb.Link, datagram []byte) (err error) {
 	f := s.worker.fleet
-	address, found := f.addresses[peer]
+	if f.trunks != nil {
+		err = f.trunks.send(s.trunkPeer, peer, datagram)
+	} else {
+		err = s.sendFromSocket(peer, link, datagram)
+	}
+	if err != nil {
+		return err
+	}
+	s.worker.sentCount.Add(1)
+	if f.capture != nil {
+		f.capture.writeDatagram(s.address.resolveTunnel(link), f.addresses[peer].Tunnel.Addr(), link, datagram)
+	}
+	return nil
+}
+
+// sendFromSocket sends from the switch's own socket, whose address tells the receiver which switch sent datagram.
+func (s *hostedSwitch) sendFromSocket(peer string, link pb.Link, datagram []byte) error {
+	address, found := s.worker.fleet.addresses[peer]
 	if !found {
 		return errUnknownPeer
 	}
@@ -101,10 +124,6 @@ func (s *hostedSwitch) Send(peer string, link pb.Link, datagram []byte) error {
 		return vswitch.ErrQueueFull
 	case err != nil:
 		return fmt.Errorf("send %d bytes to %s: %w", len(datagram), destination, err)
-	}
-	s.worker.sentCount.Add(1)
-	if f.capture != nil {
-		f.capture.writeDatagram(s.address.resolveTunnel(link), destination.Addr(), link, datagram)
 	}
 	return nil
 }

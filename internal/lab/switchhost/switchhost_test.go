@@ -32,6 +32,10 @@ import (
 func startPair(lab *testLab, receiver *testProcess, options Setup) (sender *testProcess, pairFlow traffic.Flow, receiverSetup Setup) {
 	lab.addSwitch("a", 0)
 	lab.addSwitch("b", 0)
+	if lab.usesTrunks {
+		lab.assignTrunk("a")
+		lab.assignTrunk("b")
+	}
 	pairFlow, tables := buildPath(1, []string{"a", "b"}, pb.Link_vxlan_gpe)
 	sender, receiverSetup = lab.runInProcess(), options
 	receiverSetup.Switches, receiverSetup.Initial = []string{"b"}, Update{ApplyTables: tables[1:]}
@@ -124,14 +128,15 @@ func verifyCapture(lab *testLab, path string, packetCount int) {
 }
 
 func TestWatermarkWaitsForTheKernelReceiveQueue(t *testing.T) {
-	t.Run("one queue", func(t *testing.T) { verifyWatermarkAfterStall(t, Setup{}) })
+	t.Run("one queue", func(t *testing.T) { verifyWatermarkAfterStall(newTestLab(t), Setup{}) })
 	// The kernel chooses one of them for the sender, and the others are drained at once.
-	t.Run("16 queues", func(t *testing.T) { verifyWatermarkAfterStall(t, Setup{QueueCounts: map[string]int{"b": 16}}) })
+	t.Run("16 queues", func(t *testing.T) {
+		verifyWatermarkAfterStall(newTestLab(t), Setup{QueueCounts: map[string]int{"b": 16}})
+	})
 }
 
-func verifyWatermarkAfterStall(t *testing.T, options Setup) {
+func verifyWatermarkAfterStall(lab *testLab, options Setup) {
 	const markCount = 2 * maxBatchCount * receiveBatchSize
-	lab := newTestLab(t)
 	receiver := lab.runInProcess()
 	sender, pairFlow, _ := startPair(lab, receiver, options)
 	client, _ := lab.armAgent("b")
@@ -144,7 +149,7 @@ func verifyWatermarkAfterStall(t *testing.T, options Setup) {
 	client.fetch()
 	time.Sleep(50 * time.Millisecond)
 	if stats := lab.getStats(receiver); stats.ReceivedDatagramCount != 0 {
-		t.Fatalf("the stalled switch has read %d datagrams, expected none", stats.ReceivedDatagramCount)
+		lab.Fatalf("the stalled switch has read %d datagrams, expected none", stats.ReceivedDatagramCount)
 	}
 	lab.update(receiver, Update{ClearFaults: []string{"stall"}})
 	watermark := client.receiveWatermark()
@@ -152,7 +157,7 @@ func verifyWatermarkAfterStall(t *testing.T, options Setup) {
 	recordCount, dropCount := watermark.GetRecordCount(), watermark.GetReceiveDropCount()
 	stats := lab.getStats(receiver)
 	if uint64(recordCount) != stats.Agents.RecordCount || uint64(recordCount)+2*dropCount < 2*markCount || stats.MaxReceiveDelay < 50*time.Millisecond {
-		t.Errorf("first watermark covers %d of %d records with %d drops, longest wait %s; expected all records of %d packets",
+		lab.Errorf("first watermark covers %d of %d records with %d drops, longest wait %s; expected all records of %d packets",
 			recordCount, stats.Agents.RecordCount, dropCount, stats.MaxReceiveDelay, markCount)
 	}
 }

@@ -52,9 +52,11 @@ type worker struct {
 	sentCount  atomic.Uint64
 
 	// Only the worker's goroutine uses the remaining fields.
-	batch    *receiveBatch
-	flows    map[packet.FlowID]*runningFlow
-	schedule timequeue.Queue[*runningFlow]
+	batch *receiveBatch
+	// spareTasks is the storage that tasks takes in the next round.
+	spareTasks []func()
+	flows      map[packet.FlowID]*runningFlow
+	schedule   timequeue.Queue[*runningFlow]
 	// saturationTime is since when each round has left due packets unsent, or 0.
 	saturationTime              time.Duration
 	skipCount, thinnedCount     uint64
@@ -174,13 +176,17 @@ func (w *worker) runRound() roundResult {
 	}
 	w.taskMutex.Lock()
 	tasks, isStopped := w.tasks, w.isStopped
-	w.tasks, w.isWaiting = nil, false
+	w.tasks, w.spareTasks, w.isWaiting = w.spareTasks, tasks[:0], false
 	w.taskMutex.Unlock()
 	if isStopped {
 		return roundStopped
 	}
 	for _, task := range tasks {
 		task()
+	}
+	clear(tasks)
+	if len(w.draining) > 0 && w.fleet.trunks != nil {
+		w.fail(w.fleet.trunks.receive())
 	}
 	for _, queue := range w.draining {
 		queue.completeDrains()
@@ -248,18 +254,8 @@ func (w *worker) emitPackets() (emissionCount int) {
 		if isSaturated {
 			w.skipCount += uint64(running.schedule.SkipTo(now - maxGuestLag))
 		}
-		w.scheduleFlow(running)
-		if running.source.isStalled() {
-			continue
-		}
-		if running.isPaused(emission.Time) {
-			if !running.source.injector.IsPoweredOff() { // A guest without power would send nothing anyway.
-				w.skipCount++
-			}
-			continue
-		}
-		if running.isThinnedOut(&emission) {
-			w.thinnedCount++
+		isOmitted := w.omitPackets(running, &emission)
+		if w.scheduleFlow(running); isOmitted {
 			continue
 		}
 		w.maxSendLag = max(w.maxSendLag, now-emission.Time)
@@ -277,4 +273,26 @@ func (w *worker) emitPackets() (emissionCount int) {
 		w.saturationTime = now
 	}
 	return emissionCount
+}
+
+// omitPackets reports whether the guest leaves out emission. It then also advances the schedule of running past the next
+// packets that it would leave out.
+func (w *worker) omitPackets(running *runningFlow, emission *traffic.Emission) bool {
+	switch {
+	case running.source.isStalled():
+	case running.isPaused(emission.Time) && running.source.injector.IsPoweredOff():
+		// A guest without power would send nothing anyway, so these packets do not count as skipped.
+		running.schedule.SkipTo(emission.Time + maxWaitTime)
+	case running.isPaused(emission.Time):
+		w.skipCount++
+	case running.isThinnedOut(emission):
+		w.thinnedCount++
+		for sequence := emission.Sequence + 1; sequence%thinningFactor != 0; sequence++ {
+			running.schedule.Next()
+			w.thinnedCount++
+		}
+	default:
+		return false
+	}
+	return true
 }
