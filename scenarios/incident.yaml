@@ -6,6 +6,7 @@ cluster:
   controller_count: 3
   collector_count: 3
   switch_process_count: 20
+  uses_trunks: true
   attachment_period: 30s
 
 fleet:

@@ -6,6 +6,7 @@ cluster:
   controller_count: 3
   collector_count: 6
   switch_process_count: 50
+  uses_trunks: true
   attachment_period: 30s
 
 fleet:

@@ -204,8 +204,8 @@ func (v *validator) completeFaultParameters(key string, fault *Fault, group *Flo
 			v.reportf(key+".delay", "is not below cluster.transit_bound %s, which verdicts assume of every link", bound)
 		}
 	case KillProcess, PauseProcess:
-		if fault.Kind == PauseProcess && v.scenario.Cluster.UsesTrunks {
-			v.reportf(key+".kind", "is pause_process, which with cluster.uses_trunks would hold sent packets beyond the transit bound")
+		if v.scenario.Cluster.UsesTrunks {
+			v.reportf(key+".kind", "is %s, which with cluster.uses_trunks would also hit packets that the switches have logged as sent", fault.Kind)
 		}
 		if duration := fault.Duration; duration.P99 != 0 || max(duration.P50, duration.Maximum) > maxProcessFaultDuration {
 			v.reportf(key+".duration", "is %+v, expected a constant or uniform time of at most %s", duration, maxProcessFaultDuration)

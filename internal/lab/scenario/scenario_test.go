@@ -96,6 +96,8 @@ func TestParseNamesLineKeyAndValue(t *testing.T) {
 		{group + "faults: [{kind: power_loss, switch: all, zone: zone-1}]\n", "faults[0].zone needs fleet.zone_count"},
 		{group + "fleet: {hypervisor_count: 2, zone_count: 2}\nfaults: [{kind: kill, switch: all, zone: zone-3}]\n", "expected one of: zone-1, zone-2"},
 		{group + "fleet: {hypervisor_count: 2, has_failover_pairs: true}\n", "needs a zone_count of 2 or more"},
+		{group + "cluster: {uses_trunks: true}\n", "switch_process_count is 0, expected 1 to 512"},
+		{group + "cluster: {uses_trunks: true, switch_process_count: 2}\nfaults: [{kind: kill_process, switch: h1, duration: 1s}]\n", "with cluster.uses_trunks"},
 		{group + "    caller: nobody\n", `flows[0].caller is "nobody", expected the name of one of clients.callers`},
 		{group + "clients: {callers: [{name: a, class: urgent}]}\n", `class is "urgent", expected one of: interactive, batch`},
 		{group + "targets: [{key: wait_p99_s}]\n", "targets[0] needs a key of the report, and min or max"},
