@@ -116,7 +116,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [stand-in-switch](stand-in-switch.md) | No sockets or goroutines in the switch; a trailer follows stripped marks | The lab and the simulation share the forwarding code |
 | [switch-host-sockets](switch-host-sockets.md) | One thread and epoll instance for about 2,000 switches | 40,600 switches on real sockets, with real overflows |
 | [lab-cpu](lab-cpu.md) | GOMAXPROCS follows the load, and the heap uses huge pages | 38 µs a datagram, about as in 0.1.0; the target of a third of that is missed |
-| [lab-trunks](lab-trunks.md) | The largest scenarios batch their datagrams between processes, and thin the flows that only wait | A sixth less CPU time for the switches; the rest is mostly the real agents |
+| [lab-trunks](lab-trunks.md) | The largest scenarios batch their datagrams between processes, and thin the flows that only wait | An eighth less CPU time for the switches; the rest is mostly the real agents |
 | [zone-loss](zone-loss.md) | A power loss is silent, standbys take over addresses, and a scenario lists its targets | Shows the misses beside dead standbys, and that only 37% of the flood is live |
 | [prefetching](prefetching.md) | No prefetching, no bursts and no shared socket | Nothing gained more than the noise. The targets for the lab's CPU time and for traced flows stay missed |
 | [event-log](event-log.md) | Append events to a shared memory mapping | The ledger survives a killed switch, with no system call for an event |
