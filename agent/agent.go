@@ -81,6 +81,8 @@ type Config struct {
 	// each Drain waits for the packets which have it. It is off by default because an older datapath does neither. Without it,
 	// no trace gets past a link that cannot carry the 16-byte mark; see journal/compact-mark.md.
 	HasCompactMarks bool
+	// EchoSender is optional. Without it, no link from the switch is named while a member of the receiver's failover group is unreachable.
+	EchoSender EchoSender
 	// AcceptsProbeProtocol states that the hooks see a packet with mark.ProbeProtocolType or mark.ProbeNextProtocol like any
 	// other, and that each probe which the switch sends has that value. Without it, collectors take no probes from this switch,
 	// and probes never name the link to it: an older datapath discards them unseen.
@@ -170,6 +172,7 @@ type Agent struct {
 	corruptMarks     []corruptSpan
 	held             heldVisits
 	sentKeys         sentKeys
+	addressChecks    map[addressCheckKey]*addressCheck
 	standingRule     installation
 	flushGroups      map[time.Duration]*flushGroup
 	lastRuleID       uint64

@@ -177,6 +177,7 @@ func (s *Session) subscribe(request *pb.Subscribe, verified verifiedGrants, port
 		a.applyCounter(t, counter)
 	}
 	a.applyClaims(t, request)
+	a.applyAddressChecks(t, request)
 	current.queueStatus()
 }
 

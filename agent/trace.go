@@ -44,6 +44,7 @@ type trace struct {
 	counterUses   []counterUse
 	fingerprints  traceFingerprints
 	claims        traceClaims
+	addressChecks []*addressCheck
 	subscriptions []*subscription
 	deliveryPorts []*deliveryPort
 	// ignoresReplies is set once a collector has subscribed without asking for deliveries.
@@ -209,6 +210,7 @@ func (a *Agent) stopTrace(t *trace, released bool) {
 	a.releaseFingerprints(t)
 	t.releaseHopCounters()
 	t.releaseClaims()
+	a.releaseAddressChecks(t)
 	a.removeDeliveryPorts(t)
 	if a.config.ArmPerTrace {
 		a.uninstallRule(t.logRule)
@@ -228,6 +230,7 @@ func (a *Agent) describeTrace(t *trace, status *pb.HopStatus, now time.Duration)
 	t.outline.describe(status)
 	status.HasFingerprints, status.PendingRingCount = a.config.HasFingerprints, t.fingerprints.countPendingRings()
 	status.HasCompactMarks, status.Claims = a.config.HasCompactMarks, t.describeClaims()
+	status.SendsEchoes, status.AddressPeriods = a.config.EchoSender != nil, t.listAddressPeriods()
 	status.DeliveryGapCount = t.deliveryWatch.gapCount
 	// A damaged mark may be of t. Only a watermark tells, and the collector asks a switch without records for none.
 	status.SuspectsLoss = status.GetSuspectsLoss() ||

@@ -56,7 +56,7 @@ func (t *Tracer) claimDeparturesOf(sender *session) {
 			continue
 		}
 		index++
-		key := claimedDeparture{sender.epoch, t.openSession(departure.GetPeer()).epoch, index}
+		key := claimedDeparture{sender.epoch, t.openSession(sender.findAddressHolder(departure.GetPeer())).epoch, index}
 		if key.sender == nil || key.receiver == nil || t.compact.claimed[key] {
 			continue
 		}

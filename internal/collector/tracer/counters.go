@@ -84,7 +84,7 @@ func (t *Tracer) findSilentLinks() {
 	t.silentLinks = nil
 	for _, sender := range t.sessions {
 		for _, receiverID := range sender.status.GetNextSwitchIds() {
-			receiver := t.openSession(receiverID)
+			receiver := t.openSession(sender.findAddressHolder(receiverID))
 			if receiver.state != pb.ArmState_armed || slices.Contains(receiver.status.GetPreviousSwitchIds(), sender.switchID) {
 				continue
 			}
@@ -129,7 +129,7 @@ func (s *session) listDepartures(now time.Duration, receiverID string) (departur
 		s.departureTime = now
 	}
 	for _, departure := range s.status.GetDepartures() {
-		if departure.GetPeer() == receiverID {
+		if departure.GetPeer() == receiverID || s.findAddressHolder(departure.GetPeer()) == receiverID {
 			departures = append(departures, departure)
 		}
 	}
@@ -168,7 +168,7 @@ func (t *Tracer) countNewFlows(sender, receiver *session, departures []*pb.Depar
 			if countsPrefix {
 				flows[0] = prefixFlow
 			}
-			sender.counters = append(sender.counters, &pb.Counter{CounterId: counterID, Peer: receiver.switchID, Sent: true, Flows: flows, Filter: o.GetFilter()})
+			sender.counters = append(sender.counters, &pb.Counter{CounterId: counterID, Peer: sender.findAddressName(receiver.switchID), Sent: true, Flows: flows, Filter: o.GetFilter()})
 			receiver.counters = append(receiver.counters, &pb.Counter{CounterId: counterID, Peer: sender.switchID, Flows: flows, Filter: o.GetFilter()})
 		}
 	}

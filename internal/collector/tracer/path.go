@@ -52,6 +52,7 @@ func (t *Tracer) followStatus(s *session, status *pb.HopStatus) {
 	s.isOnPath = s.isOnPath || status.GetHasDelivered() || status.GetSuspectsLoss() || len(status.GetNextSwitchIds())+len(status.GetPreviousSwitchIds()) > 0
 	for _, switchID := range status.GetNextSwitchIds() {
 		t.addToPath(switchID, true)
+		t.addToPath(s.findAddressHolder(switchID), true)
 	}
 	for _, switchID := range status.GetPreviousSwitchIds() {
 		t.addToPath(switchID, false)
@@ -127,6 +128,7 @@ func (t *Tracer) updateSession(s *session) {
 	if s.state == pb.ArmState_unreachable && t.config.GetOutage != nil {
 		s.sharedOutage, s.isDown = t.config.GetOutage(s.switchID)
 	}
+	s.isDown = s.isDown || t.isSilentOnUnderlay(s)
 	if s.agentEndTime != unset {
 		s.agentEndTime = min(s.agentEndTime, t.now-s.measureOutage(t.now))
 	}

@@ -18,22 +18,22 @@ const (
 
 // subscription is the part of a Subscribe, apart from its samplers, whose change makes a new request due.
 type subscription struct {
-	flushInterval     time.Duration
-	leaseEnd          time.Duration
-	counterCount      int
-	queryCount        int
-	claimRevision     int
-	ringScopeCount    int
-	reportsDepartures bool
-	hasProbeCheck     bool
-	recordLimit       uint32
-	release           *pb.Release
+	flushInterval                     time.Duration
+	leaseEnd                          time.Duration
+	counterCount                      int
+	queryCount                        int
+	claimRevision                     int
+	ringScopeCount, addressCheckCount int
+	reportsDepartures                 bool
+	hasProbeCheck                     bool
+	recordLimit                       uint32
+	release                           *pb.Release
 }
 
 func (t *Tracer) getDesiredSubscription(s *session) subscription {
 	desired := subscription{
 		flushInterval: timing.slowFlushInterval, leaseEnd: t.computeAttachmentEnd(), counterCount: len(s.counters) + s.replyCounterCount,
-		ringScopeCount:    len(s.ringScopes),
+		ringScopeCount: len(s.ringScopes), addressCheckCount: len(s.addressChecks),
 		reportsDepartures: s.departureTime != unset || t.standbyRings.isNeeded, recordLimit: t.admission.recordLimit, release: s.release,
 		hasProbeCheck: t.findUncountedOrigin(s) != nil, queryCount: s.epoch.CountAskedQueries(), claimRevision: s.epoch.GetClaimRevision(),
 	}
@@ -185,6 +185,7 @@ func (t *Tracer) buildSubscribe(s *session) *pb.Subscribe {
 	}
 	if t.phase != attaching {
 		request.FingerprintQueries, request.FingerprintScopes = s.epoch.ListOpenQueries(), s.ringScopes
+		request.AddressChecks = s.addressChecks
 	}
 	if s.epoch != nil {
 		if request.Claims = s.epoch.ListOpenClaims(); len(request.Claims) > 0 {

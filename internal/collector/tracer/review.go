@@ -245,6 +245,7 @@ func (t *Tracer) reviewGroup(analysis *proof.Analysis, sample *proof.Sample, gro
 	switch {
 	case group.IsPending():
 		r.addPending(&group.Missing, group.HasVanished())
+		t.awaitEchoes(analysis, group)
 		r.needsHints = r.needsHints || group.HasVanished() || group.Missing.HasCause(fact.Unreachable)
 	case group.IsUnverified() && slices.ContainsFunc(sample.Groups, func(other proof.Group) bool {
 		return other.Site == group.Site && (other.State == pb.Fate_lost || other.AwaitsOtherReceivers())

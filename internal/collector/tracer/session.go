@@ -26,7 +26,8 @@ type session struct {
 	isCountingStandby bool
 	replyCounterCount int
 	// ringScopes are the flows whose fingerprints it keeps as a standby.
-	ringScopes []*pb.NetworkFlow
+	ringScopes    []*pb.NetworkFlow
+	addressChecks []*pb.AddressCheck
 
 	// status is the latest one, received at statusTime; epoch is its epoch in the log.
 	status      *pb.HopStatus

@@ -57,6 +57,8 @@ var timing = struct {
 	lossGapTime time.Duration
 	// While packets are lost, all hops are asked for watermarks at intervals of minRoundInterval or more.
 	minRoundInterval time.Duration
+	// echoMargin covers the interval of a sender's echoes and their round trip.
+	echoMargin time.Duration
 	// Behind the compact mark, the deliveries are compared with the marks at intervals of deliveryCheckInterval or more.
 	deliveryCheckInterval time.Duration
 	// A trace that waits for loss reads its counters every lossPollInterval, and marks at the full rate until
@@ -120,6 +122,7 @@ var timing = struct {
 
 	lastingLossTime: 5 * time.Second, recentLossTime: 3 * time.Second, sparseLossTime: 10 * time.Second, lossGapTime: 700 * time.Millisecond,
 	minRoundInterval: 1500 * time.Millisecond, lossPollInterval: time.Second, lossRiseTimeout: 2 * time.Second, deliveryCheckInterval: 500 * time.Millisecond,
+	echoMargin: 700 * time.Millisecond,
 
 	markingReviewInterval: 500 * time.Millisecond, awaitedReviewInterval: 900 * time.Millisecond, readingReviewInterval: 1500 * time.Millisecond,
 	idleReviewInterval: 6 * time.Second,

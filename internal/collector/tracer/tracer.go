@@ -300,6 +300,7 @@ func (t *Tracer) Advance(now time.Duration) Actions {
 		t.drive()
 	}
 	t.claimDepartures()
+	t.checkAddresses()
 	t.updateAdmission()
 	t.updateMarkDemand()
 	for _, s := range t.sessions {

@@ -436,7 +436,7 @@ func (c *traceCheck) listNetworkFaults(switchID string, reply bool) []*history.N
 // hadPacketVanishBefore reports whether a marked packet of the direction was sent to hop, and did not arrive with its mark.
 func (c *traceCheck) hadPacketVanishBefore(hop *hopTruth, reply bool) bool {
 	return c.countPackets(reply, func(p *packetTruth) bool {
-		return p.has(func(e *event) bool { return e.Peer == hop.SwitchID && p.vanishesAfter(e) })
+		return p.has(func(e *event) bool { return e.hasPeer(hop.SwitchID) && p.vanishesAfter(e) })
 	}) > 0
 }
 

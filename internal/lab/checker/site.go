@@ -46,10 +46,10 @@ func (c *traceCheck) checkLoss(site *pb.LossSite, packet *packetTruth, packetID 
 	for index := 0; index < len(packet.events) && err != nil; index++ {
 		switch e := &packet.events[index]; {
 		case site.GetKind() == pb.SiteKind_before_hop:
-			if e.hop.SwitchID == site.GetPreviousSwitchId() && e.Peer == site.GetSwitchId() &&
+			if e.hop.SwitchID == site.GetPreviousSwitchId() && e.hasPeer(site.GetSwitchId()) &&
 				(packet.isLostOnLink(e) || c.mayStandForLostRetransmission(packet, e)) &&
 				cmp.Or(site.GetDrop().GetReason(), pb.DropReason_unknown) == pb.DropReason_unknown {
-				err = c.checkLinkEvidence(packet, packetID, e)
+				err = c.checkLinkEvidence(packet, packetID, e, c.getHop(site.GetSwitchId()))
 			}
 		case e.Action == ledger.Dropped && e.hop.SwitchID == site.GetSwitchId() && matchesDrop(site.GetDrop(), e):
 			err = c.checkHopEvidence(site, packet, packetID, e)
@@ -130,8 +130,9 @@ func (c *traceCheck) checkVisitEvidence(packet *packetTruth, packetID int, arriv
 	return nil
 }
 
-// checkLinkEvidence checks the evidence for the loss of what the event sent.
-func (c *traceCheck) checkLinkEvidence(packet *packetTruth, packetID int, sent *event) error {
+// checkLinkEvidence checks the evidence for the loss of what the event sent. receiver is the named switch: the one that it
+// was sent to, or the one that had taken over that address.
+func (c *traceCheck) checkLinkEvidence(packet *packetTruth, packetID int, sent *event, receiver *hopTruth) error {
 	byTime, tolerance := c.getLatestEvidenceTime(), c.run.ClockTolerance
 	if sent.MarkMissing {
 		// A packet that lost its mark on this link and came back in a loop is missing there on its first turn's evidence.
@@ -146,7 +147,6 @@ func (c *traceCheck) checkLinkEvidence(packet *packetTruth, packetID int, sent *
 	if sent.getHandoverTime(packetID) > byTime {
 		return errors.New("the predecessor had not handed over its leave record")
 	}
-	receiver := c.getHop(sent.Peer)
 	firstTime, lastTime := sent.time.Add(tolerance), sent.time.Add(c.run.TransitBound-tolerance)
 	// Of several copies, the one that was lost may be the last to arrive.
 	for index := range packet.events {

@@ -127,6 +127,9 @@ func (e *event) receives(sent *event) bool {
 	return int(e.HopIndex) == int(sent.HopIndex)+1 && e.hop.SwitchID == sent.getReceiver() && e.Peer == sent.hop.SwitchID && e.hasSameFragment(sent)
 }
 
+// hasPeer reports whether e names switchID, or is a Sent event whose address switchID had taken over.
+func (e *event) hasPeer(switchID string) bool { return e.Peer == switchID || e.Receiver == switchID }
+
 // getReceiver returns the switch at which the link of a Sent event ends.
 func (e *event) getReceiver() string { return cmp.Or(e.Receiver, e.Peer) }
 

@@ -270,11 +270,11 @@ func (c *traceCheck) checkGraph(direction *pb.DirectionResult) error {
 		from, to := nodes[edge.GetFromNodeIndex()], nodes[edge.GetToNodeIndex()]
 		if err := errors.Join(
 			checkCount("sent_count", edge.GetSentCount(), countAt(from, func(_ *packetTruth, e *event) bool {
-				return (e.Peer == to.GetSwitchId() || e.Receiver == to.GetSwitchId()) && e.Action.GetRecordKind() == pb.EventKind_leave
+				return e.hasPeer(to.GetSwitchId()) && e.Action.GetRecordKind() == pb.EventKind_leave
 			})),
 			checkCount("arrived_count", edge.GetArrivedCount(), countAt(to, func(_ *packetTruth, e *event) bool { return e.isArrival() && e.Peer == from.GetSwitchId() })),
 			checkCount("lost_count", edge.GetLostCount(), countAt(from, func(p *packetTruth, e *event) bool {
-				return e.Peer == to.GetSwitchId() && (p.isLostOnLink(e) || p.isLostUnmarkedOnSameLink(e) || c.mayStandForLostRetransmission(p, e))
+				return e.hasPeer(to.GetSwitchId()) && (p.isLostOnLink(e) || p.isLostUnmarkedOnSameLink(e) || c.mayStandForLostRetransmission(p, e))
 			})),
 		); err != nil {
 			return fmt.Errorf("edge from %s to %s: %w", from.GetSwitchId(), to.GetSwitchId(), err)

@@ -278,6 +278,9 @@ func (i *Injector) startAgent(settings AgentSettings, datapathUptime time.Durati
 	} else {
 		started.agent = i.target.StartAgent(func(datapath agent.Datapath) *agent.Agent {
 			started.Datapath, config.Datapath = datapath, started
+			if started.protocol1 == nil {
+				config.EchoSender = started
+			}
 			return agent.New(config)
 		})
 	}

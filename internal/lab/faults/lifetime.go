@@ -77,3 +77,10 @@ func getRuleTag(rule agent.Rule) mark.Tag {
 	}
 	return rule.FirstTag
 }
+
+// SendEcho waits for the end of a pause of the datapath.
+func (l *lifetime) SendEcho(echo agent.Echo) {
+	if sender, isSender := l.Datapath.(agent.EchoSender); isSender {
+		l.injector.datapathClock.runUnlessPaused(func() { sender.SendEcho(echo) })
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/curiocloud/hoptrace/internal/testutil/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -15,23 +14,55 @@ func formatStandbyScript(flowOptions, standbyFault string) string {
 		strings.Replace(defaultTraceLine, "\n", " hint_switch_ids=c\n", 1) + "tracer-fault switches=standby id=dead kind=" + standbyFault + "\n"
 }
 
-func TestLinkIsNamedBesideAStandbyThatIsDown(t *testing.T) {
-	for _, fault := range []string{
-		"kind=exhaust_queue switch_id=b queue=receive probability=0.3", "kind=drop switch_id=a on_link probability=0.3",
-		"kind=drop switch_id=a on_link", "kind=drop switch_id=a on_link start=10s",
-	} {
-		for _, standbyFault := range []string{"partition", "stop_switch"} {
-			for seed := range 5 {
-				script := formatStandbyScript("packets_per_second=50", standbyFault) + "network-fault id=link " + fault
-				result, _ := runScript(t, strings.Replace(script, "settings", fmt.Sprint("settings seed=", seed), 1))
-				checkSite := func(t testing.TB) {
-					if sites := result.GetDirections()[0].GetLossSites(); result.GetOutcome() != pb.Outcome_dropped || sites[0].GetSwitchId() != "b" {
-						t.Errorf("%s, %s, seed %d: outcome = %s with the sites %v, expected the link to b", fault, standbyFault, seed, result.GetOutcome(), sites)
-					}
-				}
-				expectedfailure.Run(t, "a dead or lossy link gives the evidence of takeovers by a silent standby that drops the flow", checkSite)
+var faultsOfTheLinkToB = []string{
+	"kind=drop switch_id=a on_link probability=0.3", "kind=drop switch_id=a on_link", "kind=drop switch_id=a on_link start=10s",
+}
+
+// checkLinkIsNamed expects the link from a to receiverID, with either mark.
+func checkLinkIsNamed(t *testing.T, script, receiverID string) {
+	t.Helper()
+	for seed := range 5 {
+		for _, link := range []string{"geneve", "vxlan"} {
+			seeded := strings.NewReplacer("settings", fmt.Sprint("settings seed=", seed), "switch_ids=a\n", "switch_ids=a link="+link+"\n").Replace(script)
+			expectNoFailures(t, seeded, uint64(seed), 1)
+			result, _ := runScript(t, seeded)
+			sites := result.GetDirections()[0].GetLossSites()
+			if len(sites) != 1 || sites[0].GetSwitchId() != receiverID || sites[0].GetPreviousSwitchId() != "a" {
+				t.Errorf("outcome = %s with the sites %v, expected the link to %s for\n%s", result.GetOutcome(), sites, receiverID, seeded)
 			}
 		}
+	}
+}
+
+func TestLinkIsNamedBesideAStandbyThatIsDown(t *testing.T) {
+	for _, fault := range append(faultsOfTheLinkToB, "kind=exhaust_queue switch_id=b queue=receive probability=0.3") {
+		checkLinkIsNamed(t, formatStandbyScript("packets_per_second=50", "stop_switch")+"network-fault id=link "+fault, "b")
+	}
+}
+
+func TestLinkIsNamedToAStandbyThatHasTheAddressOfASwitchThatIsDown(t *testing.T) {
+	script := strings.Replace(formatStandbyScript("packets_per_second=50", "stop_switch"), "switches=standby", "switches=b", 1) + standbyTakeover + "id=move\n"
+	for _, fault := range faultsOfTheLinkToB {
+		checkLinkIsNamed(t, script+"network-fault id=link "+fault, "standby")
+	}
+}
+
+// The standby answers the echoes, so it may take the address at any time and drop the flow.
+func TestLinkIsNotNamedBesideAStandbyThatRunsAndIsUnreachable(t *testing.T) {
+	for _, standbyFault := range []string{"partition", "stop_agent"} {
+		for _, fault := range faultsOfTheLinkToB {
+			result, _ := runScript(t, formatStandbyScript("packets_per_second=50", standbyFault)+"network-fault id=link "+fault)
+			if result.GetOutcome() != pb.Outcome_inconclusive {
+				t.Errorf("%s, %s: outcome = %s, expected inconclusive", fault, standbyFault, result.GetOutcome())
+			}
+		}
+	}
+}
+
+// The address stays with the switch that is down, or returns to it.
+func TestLinkIsNotNamedIfTheSwitchThatIsDownHasTheAddress(t *testing.T) {
+	for _, period := range []string{"", " start=10s", " end=10s"} {
+		expectNoFailures(t, formatStandbyScript("packets_per_second=50", "stop_switch")+standbyTakeover+"id=move"+period+"\n", 1, 3)
 	}
 }
 
@@ -103,10 +134,8 @@ func TestPacketsOfAFlappingSilentStandbyAreNotAmongTheLossesOfAnOverflow(t *test
 }
 
 func TestLinkToAGatewayIsNamedBesideAStandbyThatIsDown(t *testing.T) {
-	runKnownIssues(t, map[string]knownIssue{"nothing shows whether a silent gateway has sent the packets out of the cloud": {
-		script:  "flow to_outside packets_per_second=50\n stage switch_ids=a\n stage switch_ids=b standby_id=standby\n" + forwardTraceLine + formatLinkFault("drop", ""),
-		trigger: "tracer-fault kind=stop_switch switches=standby id=dead\n", expectedVerdict: "trace-1 forward_site=a>b", expectedCause: "reason=records_incomplete",
-	}})
+	checkLinkIsNamed(t, "settings arm_ahead\nflow to_outside packets_per_second=50\n stage switch_ids=a\n stage switch_ids=b standby_id=standby\n"+forwardTraceLine+
+		formatLinkFault("drop", "")+"tracer-fault kind=stop_switch switches=standby id=dead\n", "b")
 }
 
 func TestLinkIsNotNamedIfASilentStandbyForwardsToAnUnlistedRouter(t *testing.T) {

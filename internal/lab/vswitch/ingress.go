@@ -150,6 +150,9 @@ func (s *Switch) forwardFromPort(j *job, kind EventKind, hookTime time.Duration)
 // sender that is not a tunnel peer: its datagram is discarded, so it cannot inject a mark. receiveDelay is the time
 // for which datagram waited in the underlay's receive queue.
 func (s *Switch) ReceiveFromTunnel(peer string, datagram []byte, receiveDelay time.Duration) {
+	if s.receiveEcho(peer, datagram) {
+		return
+	}
 	s.hookMutex.RLock()
 	defer s.hookMutex.RUnlock()
 	j := newJob(datagram)

@@ -61,10 +61,15 @@ type faultTable struct {
 	byID     map[string]*injectedFault
 	byFlow   map[packet.FlowID][]*injectedFault
 	allFlows []*injectedFault
+	// takeovers has the faults of that kind by their NextHop.
+	takeovers map[string][]*injectedFault
 }
 
 func (t *faultTable) add(fault *injectedFault) {
 	putEntry(&t.byID, fault.ID, fault)
+	if fault.Kind == FaultTakeover {
+		putEntry(&t.takeovers, fault.NextHop, append(t.takeovers[fault.NextHop], fault))
+	}
 	if len(fault.Flows) == 0 {
 		t.allFlows = append(t.allFlows, fault)
 	}
@@ -83,6 +88,9 @@ func (t *faultTable) remove(id string) bool {
 		return slices.DeleteFunc(slices.Clone(faults), func(other *injectedFault) bool { return other == fault })
 	}
 	t.allFlows = copyWithoutFault(t.allFlows)
+	if fault.Kind == FaultTakeover {
+		t.takeovers[fault.NextHop] = slices.DeleteFunc(t.takeovers[fault.NextHop], func(other *injectedFault) bool { return other == fault })
+	}
 	for _, flowID := range fault.Flows {
 		if t.byFlow[flowID] = copyWithoutFault(t.byFlow[flowID]); len(t.byFlow[flowID]) == 0 {
 			delete(t.byFlow, flowID)
@@ -132,10 +140,8 @@ func (s *Switch) isFaultApplied(fault *injectedFault, j *job, point faultPoint) 
 		!fault.selects(j) {
 		return false
 	}
-	if fault.StartAfter != 0 || fault.Duration != 0 {
-		if age := s.config.Clock.Now() - fault.startTime; age < 0 || fault.Duration != 0 && age >= fault.Duration {
-			return false
-		}
+	if (fault.StartAfter != 0 || fault.Duration != 0) && !fault.isActive(s.config.Clock.Now()) {
+		return false
 	}
 	if fault.MarkCount != 0 && fault.hitMarkCount.Load() >= int64(fault.MarkCount) ||
 		fault.PacketInterval != 0 && !fault.isAtInterval(j) || float64(fault.drawNumber(j)>>11) >= fault.Probability*(1<<53) {
@@ -145,6 +151,11 @@ func (s *Switch) isFaultApplied(fault *injectedFault, j *job, point faultPoint) 
 		fault.hitMarkCount.Add(1)
 	}
 	return true
+}
+
+func (f *injectedFault) isActive(now time.Duration) bool {
+	age := now - f.startTime
+	return age >= 0 && (f.Duration == 0 || age < f.Duration)
 }
 
 // isAtInterval counts j, and reports whether PacketInterval selects it. A probe takes a random position instead.

@@ -37,7 +37,7 @@ func (s *summarizer) checkFingerprints(link *suspectLink, receiver *Epoch) {
 			}
 			continue
 		}
-		departures := s.getDepartureClass(link, mark)
+		departures := s.getDepartureClass(mark)
 		if byDepartures[departures] == nil {
 			byDepartures[departures] = &equalMarks{departures: departures, arrivals: s.getArrivalClass(link, receiver, mark)}
 			classes = append(classes, byDepartures[departures])
@@ -87,14 +87,14 @@ func (s *summarizer) isOverdue(link *suspectLink, receiver *Epoch, mark passage)
 	return hasPassedTransitBound || (mark.packetID < link.lastCrossedID && receiver.hasWatermarkBounds)
 }
 
-func (s *summarizer) getDepartureClass(link *suspectLink, mark passage) packetClass {
+func (s *summarizer) getDepartureClass(mark passage) packetClass {
 	tuple := s.log.tuples[mark.from.flowIndex]
 	addresses := flow.Tuple{Network: tuple.Network, Protocol: tuple.Protocol, Source: tuple.Source, Destination: tuple.Destination}
-	return packetClass{epoch: s.log.epochs[mark.from.epochIndex], peer: link.receiverID, isSent: true, flow: addresses, fingerprint: mark.from.fingerprint}
+	return packetClass{epoch: s.log.epochs[mark.from.epochIndex], peer: s.getAddressedID(mark.from), isSent: true, flow: addresses, fingerprint: mark.from.fingerprint}
 }
 
 func (s *summarizer) getArrivalClass(link *suspectLink, receiver *Epoch, mark passage) packetClass {
-	class := s.getDepartureClass(link, mark)
+	class := s.getDepartureClass(mark)
 	class.epoch, class.peer, class.isSent = receiver, link.senderID, false
 	return class
 }
@@ -182,7 +182,7 @@ func (s *summarizer) checkStripping(link *suspectLink, receiver *Epoch, mark pas
 		return false
 	}
 	sender, leaveTime := s.log.epochs[mark.from.epochIndex], mark.from.time
-	sent := s.ask(queryKey{s.getDepartureClass(link, mark), sender, leaveTime, leaveTime, purpose}, func() (start, end int64) {
+	sent := s.ask(queryKey{s.getDepartureClass(mark), sender, leaveTime, leaveTime, purpose}, func() (start, end int64) {
 		return leaveTime - s.getMaxDelay(), sender.clock.FindTimeAfter(receiver.clock.Latest(arrivals.message.GetEnd()))
 	})
 	switch {

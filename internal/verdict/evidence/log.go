@@ -33,6 +33,7 @@ var ErrLogFull = errors.New("the trace has too many records, epochs, events or f
 
 // eventKey is a comparable pb.Event.
 type eventKey struct {
+	addressedSwitchID                          string
 	kind                                       pb.EventKind
 	link                                       pb.Link
 	reason                                     pb.DropReason
@@ -295,7 +296,7 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 	key := eventKey{
 		kind: event.GetKind(), link: event.GetLink(), hopIndex: event.GetHopIndex(), peer: event.GetPeer(),
 		fragmentOffset: event.GetFragmentOffset(), fragmentLength: event.GetFragmentLength(), isFlooded: event.GetIsFlooded(), isRouted: event.GetIsRouted(),
-		isAddressed:    event.GetIsAddressed(),
+		addressedSwitchID: event.GetAddressedSwitchId(), isAddressed: event.GetIsAddressed(),
 		hasCompactMark: event.GetHasCompactMark(), markMissing: event.GetMarkMissing() && !event.GetHasCompactMark(),
 		receiveDelayed: event.GetReceiveDelayed(), receiveDelayExponent: event.GetReceiveDelayExponent(),
 		reason: drop.GetReason(), queue: drop.GetQueue(), mtu: drop.GetMtu(), isRuleUnknown: drop.GetIsRuleUnknown(),

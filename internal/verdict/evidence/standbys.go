@@ -41,6 +41,9 @@ func (s *summarizer) doubtMarksBeforeStandbyCounters(link *suspectLink) {
 		if standby.GetFailoverGroupMask()&groupMask == 0 || standbyID == link.senderID || standbyID == link.receiverID {
 			continue
 		}
+		if standby.GetState() == pb.ArmState_unreachable && s.isSilentStandby(link, standbyID) {
+			continue
+		}
 		keepsRing := slices.Contains(s.log.WatchedStandbyIDs, standbyID) && s.log.FindEpoch(standbyID, standby.GetCurrentEpoch()).keepsFingerprints()
 		if keepsRing || s.hasSentMarks(link.senderID, standbyID) {
 			s.checkStandbyRings(link, standbyID)

@@ -48,6 +48,7 @@ func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	s := summarizer{log: l, packetTable: l.sortByPacket(), evidence: evidence, flowIndexes: map[uint16]uint32{}}
 	defer packetTables.Put(s.packetTable)
 	s.addEpochs()
+	s.nameAddressHolders()
 	s.withholdCompleteness()
 	s.boundUnmarkableCounts()
 	l.foreignFlowIndexes = nil

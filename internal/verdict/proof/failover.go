@@ -15,7 +15,7 @@ func (q *packetQuestion) checkFailoverGroups() (first fact.Result) {
 			continue
 		}
 		hop := q.GetHop(member.GetSwitchId())
-		if hop == q.receiver || hop == q.epoch.Hop || q.servesOtherHop(hop) ||
+		if hop == q.receiver || hop == q.epoch.Hop || q.servesOtherHop(hop) || q.isSilentOnUnderlay(hop) ||
 			(hop.GetState() == pb.ArmState_unreachable && q.hasReceiverKeptAddress()) {
 			continue
 		}
@@ -35,6 +35,11 @@ func (q *packetQuestion) checkFailoverGroups() (first fact.Result) {
 		}
 	}
 	return first
+}
+
+// isSilentOnUnderlay reports whether the sender's echoes show that hop did not run while the packets were on the link.
+func (q *packetQuestion) isSilentOnUnderlay(hop *fact.Hop) bool {
+	return fact.ExcludesStandby(q.epoch.GetWatermark(), q.receiver.GetSwitchId(), hop.GetSwitchId(), q.last.GetFirstTime(), q.last.GetFirstTime()+q.last.GetTimeSpan())
 }
 
 // servesOtherHop reports whether packets were sent to hop, but never in place of the receiver. It then has another job on the path.

@@ -190,6 +190,8 @@ type Subscribe struct {
 	// Adds claims, which last as long as the epoch. They are void unless claim_epoch is the hop's current epoch and it is armed.
 	Claims     []*Claim `protobuf:"bytes,130,rep,name=claims,proto3" json:"claims,omitempty"`
 	ClaimEpoch uint64   `protobuf:"fixed64,131,opt,name=claim_epoch,json=claimEpoch,proto3" json:"claim_epoch,omitempty"`
+	// Adds checks, which last as long as the epoch. An agent without HopStatus.sends_echoes ignores them.
+	AddressChecks []*AddressCheck `protobuf:"bytes,132,rep,name=address_checks,json=addressChecks,proto3" json:"address_checks,omitempty"`
 	// The trace's statuses, records and marks yield to those of interactive traces.
 	IsBatch       bool `protobuf:"varint,160,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -350,6 +352,13 @@ func (x *Subscribe) GetClaimEpoch() uint64 {
 		return x.ClaimEpoch
 	}
 	return 0
+}
+
+func (x *Subscribe) GetAddressChecks() []*AddressCheck {
+	if x != nil {
+		return x.AddressChecks
+	}
+	return nil
 }
 
 func (x *Subscribe) GetIsBatch() bool {
@@ -860,6 +869,61 @@ func (x *Claim) GetPacketId() uint32 {
 	return 0
 }
 
+// AddressCheck makes the switch send echoes twice a second: to the address that it has for peer, and to silent_switch_id itself.
+// The result is AddressPeriod.
+type AddressCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	// A member of the failover group of peer, or peer.
+	SilentSwitchId string `protobuf:"bytes,2,opt,name=silent_switch_id,json=silentSwitchId,proto3" json:"silent_switch_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AddressCheck) Reset() {
+	*x = AddressCheck{}
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddressCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddressCheck) ProtoMessage() {}
+
+func (x *AddressCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddressCheck.ProtoReflect.Descriptor instead.
+func (*AddressCheck) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AddressCheck) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *AddressCheck) GetSilentSwitchId() string {
+	if x != nil {
+		return x.SilentSwitchId
+	}
+	return ""
+}
+
 // ClaimStatus confirms a Claim.
 type ClaimStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -875,7 +939,7 @@ type ClaimStatus struct {
 
 func (x *ClaimStatus) Reset() {
 	*x = ClaimStatus{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +951,7 @@ func (x *ClaimStatus) String() string {
 func (*ClaimStatus) ProtoMessage() {}
 
 func (x *ClaimStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +964,7 @@ func (x *ClaimStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimStatus.ProtoReflect.Descriptor instead.
 func (*ClaimStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClaimStatus) GetClaimId() uint64 {
@@ -945,7 +1009,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1021,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1034,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fetch) GetTag() uint64 {
@@ -1008,7 +1072,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1084,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1097,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Release) GetTag() uint64 {
@@ -1104,6 +1168,9 @@ type HopStatus struct {
 	// The switch reads the compact mark, and the agent supports Subscribe.claims.
 	HasCompactMarks bool           `protobuf:"varint,130,opt,name=has_compact_marks,json=hasCompactMarks,proto3" json:"has_compact_marks,omitempty"`
 	Claims          []*ClaimStatus `protobuf:"bytes,131,rep,name=claims,proto3" json:"claims,omitempty"`
+	// The agent supports Subscribe.address_checks. address_periods is as in Watermark, and no evidence.
+	SendsEchoes    bool             `protobuf:"varint,133,opt,name=sends_echoes,json=sendsEchoes,proto3" json:"sends_echoes,omitempty"`
+	AddressPeriods []*AddressPeriod `protobuf:"bytes,134,rep,name=address_periods,json=addressPeriods,proto3" json:"address_periods,omitempty"`
 	// The trace's fingerprint rings whose rules the datapath is still installing. It is no evidence.
 	PendingRingCount uint32 `protobuf:"varint,26,opt,name=pending_ring_count,json=pendingRingCount,proto3" json:"pending_ring_count,omitempty"`
 	// The switches that marked packets have left for.
@@ -1135,7 +1202,7 @@ type HopStatus struct {
 
 func (x *HopStatus) Reset() {
 	*x = HopStatus{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1214,7 @@ func (x *HopStatus) String() string {
 func (*HopStatus) ProtoMessage() {}
 
 func (x *HopStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1227,7 @@ func (x *HopStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopStatus.ProtoReflect.Descriptor instead.
 func (*HopStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HopStatus) GetTag() uint64 {
@@ -1345,6 +1412,20 @@ func (x *HopStatus) GetClaims() []*ClaimStatus {
 	return nil
 }
 
+func (x *HopStatus) GetSendsEchoes() bool {
+	if x != nil {
+		return x.SendsEchoes
+	}
+	return false
+}
+
+func (x *HopStatus) GetAddressPeriods() []*AddressPeriod {
+	if x != nil {
+		return x.AddressPeriods
+	}
+	return nil
+}
+
 func (x *HopStatus) GetPendingRingCount() uint32 {
 	if x != nil {
 		return x.PendingRingCount
@@ -1447,7 +1528,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1540,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1553,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Departure) GetPeer() string {
@@ -1543,7 +1624,7 @@ type EndedEpoch struct {
 
 func (x *EndedEpoch) Reset() {
 	*x = EndedEpoch{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1636,7 @@ func (x *EndedEpoch) String() string {
 func (*EndedEpoch) ProtoMessage() {}
 
 func (x *EndedEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1649,7 @@ func (x *EndedEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedEpoch.ProtoReflect.Descriptor instead.
 func (*EndedEpoch) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EndedEpoch) GetEpoch() uint64 {
@@ -1626,7 +1707,7 @@ type CommittedGrants struct {
 
 func (x *CommittedGrants) Reset() {
 	*x = CommittedGrants{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1719,7 @@ func (x *CommittedGrants) String() string {
 func (*CommittedGrants) ProtoMessage() {}
 
 func (x *CommittedGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1732,7 @@ func (x *CommittedGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedGrants.ProtoReflect.Descriptor instead.
 func (*CommittedGrants) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommittedGrants) GetTag() uint64 {
@@ -1688,7 +1769,7 @@ type CommittedSampler struct {
 
 func (x *CommittedSampler) Reset() {
 	*x = CommittedSampler{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1781,7 @@ func (x *CommittedSampler) String() string {
 func (*CommittedSampler) ProtoMessage() {}
 
 func (x *CommittedSampler) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1794,7 @@ func (x *CommittedSampler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedSampler.ProtoReflect.Descriptor instead.
 func (*CommittedSampler) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommittedSampler) GetSwitchId() string {
@@ -1756,7 +1837,7 @@ type UsageReceipt struct {
 
 func (x *UsageReceipt) Reset() {
 	*x = UsageReceipt{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1849,7 @@ func (x *UsageReceipt) String() string {
 func (*UsageReceipt) ProtoMessage() {}
 
 func (x *UsageReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1862,7 @@ func (x *UsageReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReceipt.ProtoReflect.Descriptor instead.
 func (*UsageReceipt) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UsageReceipt) GetTag() uint64 {
@@ -1816,7 +1897,7 @@ type FinalUsage struct {
 
 func (x *FinalUsage) Reset() {
 	*x = FinalUsage{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1909,7 @@ func (x *FinalUsage) String() string {
 func (*FinalUsage) ProtoMessage() {}
 
 func (x *FinalUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1922,7 @@ func (x *FinalUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalUsage.ProtoReflect.Descriptor instead.
 func (*FinalUsage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FinalUsage) GetSamplerId() uint64 {
@@ -1875,7 +1956,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x13_heartbeat_interval\"v\n" +
 	"\fAgentMessage\x122\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x16.hoptrace.v1.HopStatusR\bstatuses\x122\n" +
-	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\"\xb9\x06\n" +
+	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\"\xfc\x06\n" +
 	"\tSubscribe\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1b\n" +
 	"\tdriver_id\x18\x02 \x01(\x06R\bdriverId\x12!\n" +
@@ -1896,7 +1977,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x10committed_grants\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\x0fcommittedGrants\x12+\n" +
 	"\x06claims\x18\x82\x01 \x03(\v2\x12.hoptrace.v1.ClaimR\x06claims\x12 \n" +
 	"\vclaim_epoch\x18\x83\x01 \x01(\x06R\n" +
-	"claimEpoch\x12\x1a\n" +
+	"claimEpoch\x12A\n" +
+	"\x0eaddress_checks\x18\x84\x01 \x03(\v2\x19.hoptrace.v1.AddressCheckR\raddressChecks\x12\x1a\n" +
 	"\bis_batch\x18\xa0\x01 \x01(\bR\aisBatchJ\x04\b(\x10)\"\xf6\x05\n" +
 	"\aSampler\x12\x1d\n" +
 	"\n" +
@@ -1948,7 +2030,10 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x04flow\x18\x03 \x01(\v2\x18.hoptrace.v1.NetworkFlowR\x04flow\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x03R\x05since\x12\x1b\n" +
 	"\thop_index\x18\x05 \x01(\rR\bhopIndex\x12\x1b\n" +
-	"\tpacket_id\x18\x06 \x01(\rR\bpacketId\"\x88\x01\n" +
+	"\tpacket_id\x18\x06 \x01(\rR\bpacketId\"L\n" +
+	"\fAddressCheck\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12(\n" +
+	"\x10silent_switch_id\x18\x02 \x01(\tR\x0esilentSwitchId\"\x88\x01\n" +
 	"\vClaimStatus\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12%\n" +
@@ -1962,7 +2047,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\xd8\f\n" +
+	"\x14_stored_record_count\"\xc2\r\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -1994,7 +2079,9 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x10has_fingerprints\x18\x19 \x01(\bR\x0fhasFingerprints\x124\n" +
 	"\x16accepts_probe_protocol\x18\x1b \x01(\bR\x14acceptsProbeProtocol\x12+\n" +
 	"\x11has_compact_marks\x18\x82\x01 \x01(\bR\x0fhasCompactMarks\x121\n" +
-	"\x06claims\x18\x83\x01 \x03(\v2\x18.hoptrace.v1.ClaimStatusR\x06claims\x12,\n" +
+	"\x06claims\x18\x83\x01 \x03(\v2\x18.hoptrace.v1.ClaimStatusR\x06claims\x12\"\n" +
+	"\fsends_echoes\x18\x85\x01 \x01(\bR\vsendsEchoes\x12D\n" +
+	"\x0faddress_periods\x18\x86\x01 \x03(\v2\x1a.hoptrace.v1.AddressPeriodR\x0eaddressPeriods\x12,\n" +
 	"\x12pending_ring_count\x18\x1a \x01(\rR\x10pendingRingCount\x12&\n" +
 	"\x0fnext_switch_ids\x18\x10 \x03(\tR\rnextSwitchIds\x12#\n" +
 	"\rhas_delivered\x18\x11 \x01(\bR\fhasDelivered\x12#\n" +
@@ -2064,7 +2151,7 @@ func file_hoptrace_v1_agent_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_agent_proto_rawDescData
 }
 
-var file_hoptrace_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_hoptrace_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_hoptrace_v1_agent_proto_goTypes = []any{
 	(*CollectorMessage)(nil), // 0: hoptrace.v1.CollectorMessage
 	(*AgentMessage)(nil),     // 1: hoptrace.v1.AgentMessage
@@ -2073,63 +2160,67 @@ var file_hoptrace_v1_agent_proto_goTypes = []any{
 	(*Counter)(nil),          // 4: hoptrace.v1.Counter
 	(*FingerprintQuery)(nil), // 5: hoptrace.v1.FingerprintQuery
 	(*Claim)(nil),            // 6: hoptrace.v1.Claim
-	(*ClaimStatus)(nil),      // 7: hoptrace.v1.ClaimStatus
-	(*Fetch)(nil),            // 8: hoptrace.v1.Fetch
-	(*Release)(nil),          // 9: hoptrace.v1.Release
-	(*HopStatus)(nil),        // 10: hoptrace.v1.HopStatus
-	(*Departure)(nil),        // 11: hoptrace.v1.Departure
-	(*EndedEpoch)(nil),       // 12: hoptrace.v1.EndedEpoch
-	(*CommittedGrants)(nil),  // 13: hoptrace.v1.CommittedGrants
-	(*CommittedSampler)(nil), // 14: hoptrace.v1.CommittedSampler
-	(*UsageReceipt)(nil),     // 15: hoptrace.v1.UsageReceipt
-	(*FinalUsage)(nil),       // 16: hoptrace.v1.FinalUsage
-	(*RecordBatch)(nil),      // 17: hoptrace.v1.RecordBatch
-	(*NetworkFlow)(nil),      // 18: hoptrace.v1.NetworkFlow
-	(*SignedMessage)(nil),    // 19: hoptrace.v1.SignedMessage
-	(*Flow)(nil),             // 20: hoptrace.v1.Flow
-	(*Range)(nil),            // 21: hoptrace.v1.Range
-	(*PacketFilter)(nil),     // 22: hoptrace.v1.PacketFilter
-	(ArmState)(0),            // 23: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),    // 24: hoptrace.v1.SamplerStatus
+	(*AddressCheck)(nil),     // 7: hoptrace.v1.AddressCheck
+	(*ClaimStatus)(nil),      // 8: hoptrace.v1.ClaimStatus
+	(*Fetch)(nil),            // 9: hoptrace.v1.Fetch
+	(*Release)(nil),          // 10: hoptrace.v1.Release
+	(*HopStatus)(nil),        // 11: hoptrace.v1.HopStatus
+	(*Departure)(nil),        // 12: hoptrace.v1.Departure
+	(*EndedEpoch)(nil),       // 13: hoptrace.v1.EndedEpoch
+	(*CommittedGrants)(nil),  // 14: hoptrace.v1.CommittedGrants
+	(*CommittedSampler)(nil), // 15: hoptrace.v1.CommittedSampler
+	(*UsageReceipt)(nil),     // 16: hoptrace.v1.UsageReceipt
+	(*FinalUsage)(nil),       // 17: hoptrace.v1.FinalUsage
+	(*RecordBatch)(nil),      // 18: hoptrace.v1.RecordBatch
+	(*NetworkFlow)(nil),      // 19: hoptrace.v1.NetworkFlow
+	(*SignedMessage)(nil),    // 20: hoptrace.v1.SignedMessage
+	(*Flow)(nil),             // 21: hoptrace.v1.Flow
+	(*Range)(nil),            // 22: hoptrace.v1.Range
+	(*PacketFilter)(nil),     // 23: hoptrace.v1.PacketFilter
+	(ArmState)(0),            // 24: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),    // 25: hoptrace.v1.SamplerStatus
+	(*AddressPeriod)(nil),    // 26: hoptrace.v1.AddressPeriod
 }
 var file_hoptrace_v1_agent_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.CollectorMessage.subscribes:type_name -> hoptrace.v1.Subscribe
-	8,  // 1: hoptrace.v1.CollectorMessage.fetches:type_name -> hoptrace.v1.Fetch
-	9,  // 2: hoptrace.v1.CollectorMessage.releases:type_name -> hoptrace.v1.Release
-	10, // 3: hoptrace.v1.AgentMessage.statuses:type_name -> hoptrace.v1.HopStatus
-	17, // 4: hoptrace.v1.AgentMessage.batches:type_name -> hoptrace.v1.RecordBatch
+	9,  // 1: hoptrace.v1.CollectorMessage.fetches:type_name -> hoptrace.v1.Fetch
+	10, // 2: hoptrace.v1.CollectorMessage.releases:type_name -> hoptrace.v1.Release
+	11, // 3: hoptrace.v1.AgentMessage.statuses:type_name -> hoptrace.v1.HopStatus
+	18, // 4: hoptrace.v1.AgentMessage.batches:type_name -> hoptrace.v1.RecordBatch
 	3,  // 5: hoptrace.v1.Subscribe.samplers:type_name -> hoptrace.v1.Sampler
 	4,  // 6: hoptrace.v1.Subscribe.counters:type_name -> hoptrace.v1.Counter
-	18, // 7: hoptrace.v1.Subscribe.fingerprint_scopes:type_name -> hoptrace.v1.NetworkFlow
+	19, // 7: hoptrace.v1.Subscribe.fingerprint_scopes:type_name -> hoptrace.v1.NetworkFlow
 	5,  // 8: hoptrace.v1.Subscribe.fingerprint_queries:type_name -> hoptrace.v1.FingerprintQuery
-	19, // 9: hoptrace.v1.Subscribe.committed_grants:type_name -> hoptrace.v1.SignedMessage
+	20, // 9: hoptrace.v1.Subscribe.committed_grants:type_name -> hoptrace.v1.SignedMessage
 	6,  // 10: hoptrace.v1.Subscribe.claims:type_name -> hoptrace.v1.Claim
-	20, // 11: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
-	21, // 12: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
-	22, // 13: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
-	18, // 14: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
-	22, // 15: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
-	18, // 16: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
-	18, // 17: hoptrace.v1.Claim.flow:type_name -> hoptrace.v1.NetworkFlow
-	23, // 18: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
-	24, // 19: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
-	12, // 20: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
-	7,  // 21: hoptrace.v1.HopStatus.claims:type_name -> hoptrace.v1.ClaimStatus
-	4,  // 22: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
-	11, // 23: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
-	11, // 24: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
-	18, // 25: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
-	19, // 26: hoptrace.v1.EndedEpoch.receipt:type_name -> hoptrace.v1.SignedMessage
-	14, // 27: hoptrace.v1.CommittedGrants.samplers:type_name -> hoptrace.v1.CommittedSampler
-	3,  // 28: hoptrace.v1.CommittedSampler.selection:type_name -> hoptrace.v1.Sampler
-	21, // 29: hoptrace.v1.CommittedSampler.grants:type_name -> hoptrace.v1.Range
-	16, // 30: hoptrace.v1.UsageReceipt.usages:type_name -> hoptrace.v1.FinalUsage
-	21, // 31: hoptrace.v1.FinalUsage.used_ids:type_name -> hoptrace.v1.Range
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	7,  // 11: hoptrace.v1.Subscribe.address_checks:type_name -> hoptrace.v1.AddressCheck
+	21, // 12: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
+	22, // 13: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
+	23, // 14: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
+	19, // 15: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
+	23, // 16: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
+	19, // 17: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
+	19, // 18: hoptrace.v1.Claim.flow:type_name -> hoptrace.v1.NetworkFlow
+	24, // 19: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
+	25, // 20: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
+	13, // 21: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
+	8,  // 22: hoptrace.v1.HopStatus.claims:type_name -> hoptrace.v1.ClaimStatus
+	26, // 23: hoptrace.v1.HopStatus.address_periods:type_name -> hoptrace.v1.AddressPeriod
+	4,  // 24: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
+	12, // 25: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
+	12, // 26: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
+	19, // 27: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
+	20, // 28: hoptrace.v1.EndedEpoch.receipt:type_name -> hoptrace.v1.SignedMessage
+	15, // 29: hoptrace.v1.CommittedGrants.samplers:type_name -> hoptrace.v1.CommittedSampler
+	3,  // 30: hoptrace.v1.CommittedSampler.selection:type_name -> hoptrace.v1.Sampler
+	22, // 31: hoptrace.v1.CommittedSampler.grants:type_name -> hoptrace.v1.Range
+	17, // 32: hoptrace.v1.UsageReceipt.usages:type_name -> hoptrace.v1.FinalUsage
+	22, // 33: hoptrace.v1.FinalUsage.used_ids:type_name -> hoptrace.v1.Range
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_agent_proto_init() }
@@ -2141,17 +2232,17 @@ func file_hoptrace_v1_agent_proto_init() {
 	file_hoptrace_v1_signed_proto_init()
 	file_hoptrace_v1_agent_proto_msgTypes[0].OneofWrappers = []any{}
 	file_hoptrace_v1_agent_proto_msgTypes[3].OneofWrappers = []any{}
-	file_hoptrace_v1_agent_proto_msgTypes[9].OneofWrappers = []any{}
 	file_hoptrace_v1_agent_proto_msgTypes[10].OneofWrappers = []any{}
-	file_hoptrace_v1_agent_proto_msgTypes[12].OneofWrappers = []any{}
-	file_hoptrace_v1_agent_proto_msgTypes[16].OneofWrappers = []any{}
+	file_hoptrace_v1_agent_proto_msgTypes[11].OneofWrappers = []any{}
+	file_hoptrace_v1_agent_proto_msgTypes[13].OneofWrappers = []any{}
+	file_hoptrace_v1_agent_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_agent_proto_rawDesc), len(file_hoptrace_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

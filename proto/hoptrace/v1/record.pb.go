@@ -835,8 +835,10 @@ type Event struct {
 	// Set on a leave to a tunnel with the compact mark. An agent sets mark_missing too, so that a collector which does not know
 	// this field names no link. Evidence has only this field.
 	HasCompactMark bool `protobuf:"varint,130,opt,name=has_compact_mark,json=hasCompactMark,proto3" json:"has_compact_mark,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by collectors on a leave: the hop logged this switch as the peer, and an AddressPeriod shows that peer had its address.
+	AddressedSwitchId string `protobuf:"bytes,131,opt,name=addressed_switch_id,json=addressedSwitchId,proto3" json:"addressed_switch_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -965,6 +967,13 @@ func (x *Event) GetHasCompactMark() bool {
 		return x.HasCompactMark
 	}
 	return false
+}
+
+func (x *Event) GetAddressedSwitchId() string {
+	if x != nil {
+		return x.AddressedSwitchId
+	}
+	return ""
 }
 
 // Gap declares records that were numbered and then discarded. A later Gap with the same
@@ -1268,8 +1277,10 @@ type Watermark struct {
 	HopReadings []*HopReading `protobuf:"bytes,100,rep,name=hop_readings,json=hopReadings,proto3" json:"hop_readings,omitempty"`
 	// See FingerprintQuery. A collector must remove them from all that it stores.
 	FingerprintAnswers []*FingerprintAnswer `protobuf:"bytes,11,rep,name=fingerprint_answers,json=fingerprintAnswers,proto3" json:"fingerprint_answers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The latest periods of each AddressCheck, oldest first.
+	AddressPeriods []*AddressPeriod `protobuf:"bytes,130,rep,name=address_periods,json=addressPeriods,proto3" json:"address_periods,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Watermark) Reset() {
@@ -1393,6 +1404,91 @@ func (x *Watermark) GetFingerprintAnswers() []*FingerprintAnswer {
 	return nil
 }
 
+func (x *Watermark) GetAddressPeriods() []*AddressPeriod {
+	if x != nil {
+		return x.AddressPeriods
+	}
+	return nil
+}
+
+// AddressPeriod states that holder_switch_id answered at the address of peer by start, and again after end. In between no other
+// switch answered there, and silent_switch_id answered none of the echoes that it was sent.
+type AddressPeriod struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Peer           string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	SilentSwitchId string                 `protobuf:"bytes,2,opt,name=silent_switch_id,json=silentSwitchId,proto3" json:"silent_switch_id,omitempty"`
+	HolderSwitchId string                 `protobuf:"bytes,3,opt,name=holder_switch_id,json=holderSwitchId,proto3" json:"holder_switch_id,omitempty"`
+	Start          int64                  `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
+	End            int64                  `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AddressPeriod) Reset() {
+	*x = AddressPeriod{}
+	mi := &file_hoptrace_v1_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddressPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddressPeriod) ProtoMessage() {}
+
+func (x *AddressPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddressPeriod.ProtoReflect.Descriptor instead.
+func (*AddressPeriod) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AddressPeriod) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *AddressPeriod) GetSilentSwitchId() string {
+	if x != nil {
+		return x.SilentSwitchId
+	}
+	return ""
+}
+
+func (x *AddressPeriod) GetHolderSwitchId() string {
+	if x != nil {
+		return x.HolderSwitchId
+	}
+	return ""
+}
+
+func (x *AddressPeriod) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *AddressPeriod) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 // FingerprintAnswer counts the packets of a FingerprintQuery. Each answer is true by itself.
 type FingerprintAnswer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1411,7 +1507,7 @@ type FingerprintAnswer struct {
 
 func (x *FingerprintAnswer) Reset() {
 	*x = FingerprintAnswer{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1519,7 @@ func (x *FingerprintAnswer) String() string {
 func (*FingerprintAnswer) ProtoMessage() {}
 
 func (x *FingerprintAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1532,7 @@ func (x *FingerprintAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FingerprintAnswer.ProtoReflect.Descriptor instead.
 func (*FingerprintAnswer) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FingerprintAnswer) GetQueryId() uint64 {
@@ -1490,7 +1586,7 @@ type HopReading struct {
 
 func (x *HopReading) Reset() {
 	*x = HopReading{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1598,7 @@ func (x *HopReading) String() string {
 func (*HopReading) ProtoMessage() {}
 
 func (x *HopReading) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1611,7 @@ func (x *HopReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopReading.ProtoReflect.Descriptor instead.
 func (*HopReading) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HopReading) GetSamplerId() uint64 {
@@ -1579,7 +1675,7 @@ type FlowReading struct {
 
 func (x *FlowReading) Reset() {
 	*x = FlowReading{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1687,7 @@ func (x *FlowReading) String() string {
 func (*FlowReading) ProtoMessage() {}
 
 func (x *FlowReading) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1700,7 @@ func (x *FlowReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowReading.ProtoReflect.Descriptor instead.
 func (*FlowReading) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FlowReading) GetSequence() uint32 {
@@ -1685,7 +1781,7 @@ type SamplerStatus struct {
 
 func (x *SamplerStatus) Reset() {
 	*x = SamplerStatus{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1793,7 @@ func (x *SamplerStatus) String() string {
 func (*SamplerStatus) ProtoMessage() {}
 
 func (x *SamplerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1806,7 @@ func (x *SamplerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplerStatus.ProtoReflect.Descriptor instead.
 func (*SamplerStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SamplerStatus) GetSamplerId() uint64 {
@@ -1914,7 +2010,7 @@ type MatchCounts struct {
 
 func (x *MatchCounts) Reset() {
 	*x = MatchCounts{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2022,7 @@ func (x *MatchCounts) String() string {
 func (*MatchCounts) ProtoMessage() {}
 
 func (x *MatchCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2035,7 @@ func (x *MatchCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchCounts.ProtoReflect.Descriptor instead.
 func (*MatchCounts) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MatchCounts) GetMatchedCount() uint64 {
@@ -1969,7 +2065,7 @@ type CorruptMarks struct {
 
 func (x *CorruptMarks) Reset() {
 	*x = CorruptMarks{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2077,7 @@ func (x *CorruptMarks) String() string {
 func (*CorruptMarks) ProtoMessage() {}
 
 func (x *CorruptMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2090,7 @@ func (x *CorruptMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorruptMarks.ProtoReflect.Descriptor instead.
 func (*CorruptMarks) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CorruptMarks) GetFlowHash() uint32 {
@@ -2038,7 +2134,7 @@ type CounterReading struct {
 
 func (x *CounterReading) Reset() {
 	*x = CounterReading{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2146,7 @@ func (x *CounterReading) String() string {
 func (*CounterReading) ProtoMessage() {}
 
 func (x *CounterReading) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2159,7 @@ func (x *CounterReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterReading.ProtoReflect.Descriptor instead.
 func (*CounterReading) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CounterReading) GetPeer() string {
@@ -2133,7 +2229,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2241,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2254,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Range) GetFirst() uint32 {
@@ -2186,7 +2282,7 @@ type Interval struct {
 
 func (x *Interval) Reset() {
 	*x = Interval{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2294,7 @@ func (x *Interval) String() string {
 func (*Interval) ProtoMessage() {}
 
 func (x *Interval) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2307,7 @@ func (x *Interval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interval.ProtoReflect.Descriptor instead.
 func (*Interval) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Interval) GetStart() int64 {
@@ -2262,7 +2358,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\trule_name\x18\x14 \x01(\tR\bruleName\x12&\n" +
 	"\x0fis_default_deny\x18\x15 \x01(\bR\risDefaultDeny\x12!\n" +
 	"\fallow_groups\x18\x16 \x01(\tR\vallowGroups\x12\x17\n" +
-	"\x06detail\x18\x91\x01 \x01(\tR\x06detail\"\x90\x04\n" +
+	"\x06detail\x18\x91\x01 \x01(\tR\x06detail\"\xc1\x04\n" +
 	"\x05Event\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hoptrace.v1.EventKindR\x04kind\x12\x1b\n" +
 	"\thop_index\x18\x02 \x01(\rR\bhopIndex\x12%\n" +
@@ -2279,7 +2375,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"is_flooded\x18\v \x01(\bR\tisFlooded\x12\x1b\n" +
 	"\tis_routed\x18\f \x01(\bR\bisRouted\x12!\n" +
 	"\fis_addressed\x18d \x01(\bR\visAddressed\x12)\n" +
-	"\x10has_compact_mark\x18\x82\x01 \x01(\bR\x0ehasCompactMark\"\xef\x02\n" +
+	"\x10has_compact_mark\x18\x82\x01 \x01(\bR\x0ehasCompactMark\x12/\n" +
+	"\x13addressed_switch_id\x18\x83\x01 \x01(\tR\x11addressedSwitchId\"\xef\x02\n" +
 	"\x03Gap\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\rR\rfirstSequence\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x12\x1d\n" +
@@ -2310,7 +2407,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\vflow_counts\x18\r \x03(\x04R\n" +
 	"flowCounts\x12\"\n" +
 	"\ffingerprints\x18\x0e \x03(\aR\ffingerprints\x124\n" +
-	"\areceipt\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\areceipt\"\xd5\x05\n" +
+	"\areceipt\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\areceipt\"\x9b\x06\n" +
 	"\tWatermark\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x126\n" +
@@ -2325,8 +2422,15 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	" \x01(\x03R\breadTime\x12G\n" +
 	"\x14receive_drop_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\x12receiveDropPeriods\x12:\n" +
 	"\fhop_readings\x18d \x03(\v2\x17.hoptrace.v1.HopReadingR\vhopReadings\x12O\n" +
-	"\x13fingerprint_answers\x18\v \x03(\v2\x1e.hoptrace.v1.FingerprintAnswerR\x12fingerprintAnswersB\x16\n" +
-	"\x14_corrupt_marks_since\"\xaf\x01\n" +
+	"\x13fingerprint_answers\x18\v \x03(\v2\x1e.hoptrace.v1.FingerprintAnswerR\x12fingerprintAnswers\x12D\n" +
+	"\x0faddress_periods\x18\x82\x01 \x03(\v2\x1a.hoptrace.v1.AddressPeriodR\x0eaddressPeriodsB\x16\n" +
+	"\x14_corrupt_marks_since\"\x9f\x01\n" +
+	"\rAddressPeriod\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12(\n" +
+	"\x10silent_switch_id\x18\x02 \x01(\tR\x0esilentSwitchId\x12(\n" +
+	"\x10holder_switch_id\x18\x03 \x01(\tR\x0eholderSwitchId\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x05 \x01(\x03R\x03end\"\xaf\x01\n" +
 	"\x11FingerprintAnswer\x12\x19\n" +
 	"\bquery_id\x18\x01 \x01(\x06R\aqueryId\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\x12\x1d\n" +
@@ -2503,7 +2607,7 @@ func file_hoptrace_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_hoptrace_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_hoptrace_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_hoptrace_v1_record_proto_goTypes = []any{
 	(EventKind)(0),            // 0: hoptrace.v1.EventKind
 	(Link)(0),                 // 1: hoptrace.v1.Link
@@ -2519,16 +2623,17 @@ var file_hoptrace_v1_record_proto_goTypes = []any{
 	(*Gap)(nil),               // 11: hoptrace.v1.Gap
 	(*RecordBatch)(nil),       // 12: hoptrace.v1.RecordBatch
 	(*Watermark)(nil),         // 13: hoptrace.v1.Watermark
-	(*FingerprintAnswer)(nil), // 14: hoptrace.v1.FingerprintAnswer
-	(*HopReading)(nil),        // 15: hoptrace.v1.HopReading
-	(*FlowReading)(nil),       // 16: hoptrace.v1.FlowReading
-	(*SamplerStatus)(nil),     // 17: hoptrace.v1.SamplerStatus
-	(*MatchCounts)(nil),       // 18: hoptrace.v1.MatchCounts
-	(*CorruptMarks)(nil),      // 19: hoptrace.v1.CorruptMarks
-	(*CounterReading)(nil),    // 20: hoptrace.v1.CounterReading
-	(*Range)(nil),             // 21: hoptrace.v1.Range
-	(*Interval)(nil),          // 22: hoptrace.v1.Interval
-	(*SignedMessage)(nil),     // 23: hoptrace.v1.SignedMessage
+	(*AddressPeriod)(nil),     // 14: hoptrace.v1.AddressPeriod
+	(*FingerprintAnswer)(nil), // 15: hoptrace.v1.FingerprintAnswer
+	(*HopReading)(nil),        // 16: hoptrace.v1.HopReading
+	(*FlowReading)(nil),       // 17: hoptrace.v1.FlowReading
+	(*SamplerStatus)(nil),     // 18: hoptrace.v1.SamplerStatus
+	(*MatchCounts)(nil),       // 19: hoptrace.v1.MatchCounts
+	(*CorruptMarks)(nil),      // 20: hoptrace.v1.CorruptMarks
+	(*CounterReading)(nil),    // 21: hoptrace.v1.CounterReading
+	(*Range)(nil),             // 22: hoptrace.v1.Range
+	(*Interval)(nil),          // 23: hoptrace.v1.Interval
+	(*SignedMessage)(nil),     // 24: hoptrace.v1.SignedMessage
 }
 var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	6,  // 0: hoptrace.v1.NetworkFlow.flow:type_name -> hoptrace.v1.Flow
@@ -2541,23 +2646,24 @@ var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	8,  // 7: hoptrace.v1.RecordBatch.flows:type_name -> hoptrace.v1.NetworkFlow
 	11, // 8: hoptrace.v1.RecordBatch.gaps:type_name -> hoptrace.v1.Gap
 	13, // 9: hoptrace.v1.RecordBatch.watermark:type_name -> hoptrace.v1.Watermark
-	23, // 10: hoptrace.v1.RecordBatch.receipt:type_name -> hoptrace.v1.SignedMessage
-	17, // 11: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
-	19, // 12: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
-	20, // 13: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
-	16, // 14: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
-	22, // 15: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
-	15, // 16: hoptrace.v1.Watermark.hop_readings:type_name -> hoptrace.v1.HopReading
-	14, // 17: hoptrace.v1.Watermark.fingerprint_answers:type_name -> hoptrace.v1.FingerprintAnswer
-	5,  // 18: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
-	22, // 19: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
-	18, // 20: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
-	18, // 21: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	24, // 10: hoptrace.v1.RecordBatch.receipt:type_name -> hoptrace.v1.SignedMessage
+	18, // 11: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
+	20, // 12: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
+	21, // 13: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
+	17, // 14: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
+	23, // 15: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
+	16, // 16: hoptrace.v1.Watermark.hop_readings:type_name -> hoptrace.v1.HopReading
+	15, // 17: hoptrace.v1.Watermark.fingerprint_answers:type_name -> hoptrace.v1.FingerprintAnswer
+	14, // 18: hoptrace.v1.Watermark.address_periods:type_name -> hoptrace.v1.AddressPeriod
+	5,  // 19: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
+	23, // 20: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
+	19, // 21: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
+	19, // 22: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_record_proto_init() }
@@ -2569,17 +2675,17 @@ func file_hoptrace_v1_record_proto_init() {
 	file_hoptrace_v1_record_proto_msgTypes[0].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[5].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[7].OneofWrappers = []any{}
-	file_hoptrace_v1_record_proto_msgTypes[8].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[9].OneofWrappers = []any{}
-	file_hoptrace_v1_record_proto_msgTypes[11].OneofWrappers = []any{}
-	file_hoptrace_v1_record_proto_msgTypes[14].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[10].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[12].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_record_proto_rawDesc), len(file_hoptrace_v1_record_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

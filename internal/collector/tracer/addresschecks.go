@@ -1,0 +1,88 @@
+package tracer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
+	"github.com/curiocloud/hoptrace/internal/verdict/proof"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A link to a failover group is not named while a member that may hold the address is unreachable. The sender's echoes can
+// show that the member does not run, and who has the address.
+
+// checkAddresses asks each sender to check the addresses that an unreachable switch may hold.
+func (t *Tracer) checkAddresses() {
+	if !t.standbyRings.isNeeded || t.phase != marking {
+		return
+	}
+	for _, silent := range t.sessions {
+		if silent.state != pb.ArmState_unreachable {
+			continue
+		}
+		for _, group := range t.plan.GetFailoverGroups() {
+			if isWatchedGroup(group) && slices.Contains(group.GetSwitchIds(), silent.switchID) {
+				t.checkGroupAddresses(group, silent.switchID)
+			}
+		}
+	}
+}
+
+func (t *Tracer) checkGroupAddresses(group *pb.FailoverGroup, silentID string) {
+	for _, sender := range t.sessions {
+		for _, peer := range sender.status.GetNextSwitchIds() {
+			isRequested := slices.ContainsFunc(sender.addressChecks, func(check *pb.AddressCheck) bool {
+				return check.GetPeer() == peer && check.GetSilentSwitchId() == silentID
+			})
+			if sender.status.GetSendsEchoes() && !isRequested && slices.Contains(group.GetSwitchIds(), peer) {
+				sender.addressChecks = append(sender.addressChecks, &pb.AddressCheck{Peer: peer, SilentSwitchId: silentID})
+			}
+		}
+	}
+}
+
+// findAddressHolder returns the switch that last answered at the address that s has for peer, or peer.
+func (s *session) findAddressHolder(peer string) string {
+	for _, period := range slices.Backward(s.status.GetAddressPeriods()) {
+		if period.GetPeer() == peer && period.GetSilentSwitchId() == peer {
+			return period.GetHolderSwitchId()
+		}
+	}
+	return peer
+}
+
+// findAddressName returns the peer for whose address holderID last answered in its place, or holderID.
+func (s *session) findAddressName(holderID string) string {
+	for _, peer := range s.status.GetNextSwitchIds() {
+		if s.findAddressHolder(peer) == holderID {
+			return peer
+		}
+	}
+	return holderID
+}
+
+// isSilentOnUnderlay reports whether the echoes of a sender show that s does not run. The trace then does not wait for it.
+func (t *Tracer) isSilentOnUnderlay(s *session) bool {
+	isSilence := func(period *pb.AddressPeriod) bool {
+		return period.GetSilentSwitchId() == s.switchID && time.Duration(period.GetEnd()-period.GetStart()) >= fact.MinEchoSilence
+	}
+	return t.standbyRings.isNeeded && s.state == pb.ArmState_unreachable && t.hasSession(func(sender *session) bool {
+		return slices.ContainsFunc(sender.epoch.Watermark().GetAddressPeriods(), isSilence)
+	})
+}
+
+// awaitEchoes makes the verdict wait for the period that covers the packets of group, if they have gone missing on a checked link.
+func (t *Tracer) awaitEchoes(analysis *proof.Analysis, group *proof.Group) {
+	if !group.IsOnLink() || !group.IsPending() {
+		return
+	}
+	sender := t.findSession(group.Site.PreviousSwitchID)
+	if sender == nil || sender.state != pb.ArmState_armed || len(sender.addressChecks) == 0 {
+		return
+	}
+	dueTime := time.Duration(analysis.GetInterval(group.Steps[len(group.Steps)-1]).End.Latest()) + fact.MinEchoSilence + timing.echoMargin
+	if !sender.hasWatermark(dueTime) {
+		t.review.addPending(&proof.Missing{Result: fact.Result{SwitchID: sender.switchID, DueTime: int64(dueTime)}}, false)
+	}
+}

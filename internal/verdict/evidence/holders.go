@@ -1,0 +1,61 @@
+package evidence
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A sender logs the switch under whose name it knows an address. If its echoes show that this switch does not run and a standby
+// has the address, the link ends at that standby.
+
+// nameAddressHolders gives each leave that such a period covers the holder as its peer.
+func (s *summarizer) nameAddressHolders() {
+	for _, sender := range s.log.epochs {
+		for _, period := range sender.Watermark().GetAddressPeriods() {
+			if period.GetPeer() == period.GetSilentSwitchId() && s.findHop(period.GetPeer()).GetFailoverGroupMask()&s.findHop(period.GetHolderSwitchId()).GetFailoverGroupMask() != 0 {
+				s.nameAddressHolder(sender, period)
+			}
+		}
+	}
+	s.evidence.Events = s.log.events
+}
+
+func (s *summarizer) nameAddressHolder(sender *Epoch, period *pb.AddressPeriod) {
+	renamedIndexes := map[uint16]uint16{}
+	for index := range s.storage {
+		held := &s.storage[index]
+		event := s.log.events[held.eventIndex]
+		isLeave := held.epochIndex == sender.index && s.log.traits[held.eventIndex].carriesMark && event.GetPeer() == period.GetPeer()
+		if !isLeave || held.time < period.GetStart() || held.time > period.GetEnd() || len(s.log.events) >= maxTableSize {
+			continue
+		}
+		if _, isKnown := renamedIndexes[held.eventIndex]; !isKnown {
+			renamed := proto.CloneOf(event)
+			renamed.Peer, renamed.AddressedSwitchId = period.GetHolderSwitchId(), period.GetPeer()
+			renamedIndexes[held.eventIndex] = s.log.internEvent(renamed)
+		}
+		held.eventIndex = renamedIndexes[held.eventIndex]
+	}
+}
+
+// getAddressedID returns the name that the sender of leave has for its receiver.
+func (s *summarizer) getAddressedID(leave *record) string {
+	event := s.log.events[leave.eventIndex]
+	if event.GetAddressedSwitchId() != "" {
+		return event.GetAddressedSwitchId()
+	}
+	return event.GetPeer()
+}
+
+// isSilentStandby reports whether the echoes of the sender of link show that standbyID did not run when any of its marks left. The
+// proof checks that for each mark.
+func (s *summarizer) isSilentStandby(link *suspectLink, standbyID string) bool {
+	for _, mark := range link.vanished {
+		if fact.ExcludesStandby(s.log.epochs[mark.from.epochIndex].Watermark(), link.receiverID, standbyID, mark.from.time, mark.from.time-int64(fact.MinEchoSilence)) {
+			return true
+		}
+	}
+	return false
+}
