@@ -43,3 +43,20 @@ nothing. Only C's records differ. The collector learns of a switch from the inve
 It would have to ask all switches of the fleet, and a silent one could still be C. So it could name no link while any of 40,600 switches is down. Announcements by
 unsubscribed switches have the same gap. Any tracer that names the link in the first run therefore names it in the second, and the inventory's
 completeness is an assumption.
+
+## A member that is down
+
+In `zone-loss` every second live router has a dead partner, and 12% of the live traces lose packets on a link to such a pair. They were 24% conclusive, after up to 75 s.
+
+| observation | why it was not chosen |
+|---|---|
+| The collectors cannot reach the member | It may be cut off from them only, and drop the flow |
+| Marks arrive before and after the lost one | So they do if the address flaps; this was the wrong answer of format 4 |
+| The receiver attests that it has the address | It does so in a split brain too |
+| The inventory says that the member has no power | Nothing checks that, and it lags |
+| **The sender's echoes** | Chosen: one switch answers at the address throughout, and the member answers nowhere |
+
+The echoes take the packets' own way from the same sender, so a member that could get the packets would get the echoes. They also show when the dead switch is the one that the sender
+names, and its partner has the address. The summary then gives those leaves the partner as their peer, so that the named switch is the armed one.
+
+Left open: the Linux agent has no echo that names its responder. A link that loses every packet of every flow loses the echoes too, which the lab's faults, being for one flow, do not show.

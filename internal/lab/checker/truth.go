@@ -194,7 +194,7 @@ func (p *packetTruth) isLostAt(switchID, previousID string) bool {
 		if previousID == "" {
 			return e.Action == ledger.Dropped && e.hop.SwitchID == switchID
 		}
-		return e.hop.SwitchID == previousID && e.Peer == switchID && p.isLostOnLink(e)
+		return e.hop.SwitchID == previousID && e.hasPeer(switchID) && p.isLostOnLink(e)
 	})
 }
 

@@ -31,7 +31,8 @@ func (s *summarizer) doubtFinalLoss(link *suspectLink) {
 // the last mark that crossed to one that vanished.
 func (s *summarizer) missesUnmarkedAfterAnchor(link *suspectLink) bool {
 	for _, passages := range s.passages {
-		if len(passages) == 0 || !s.isOnLink(passages[0].from, link) || s.getDirection(passages[0].packetID) != link.direction {
+		// Only some passages of a counter are on the link if a standby has taken over the address.
+		if !slices.ContainsFunc(passages, func(mark passage) bool { return s.isOnLink(mark.from, link) }) || s.getDirection(passages[0].packetID) != link.direction {
 			continue
 		}
 		tailIndex := len(passages)
