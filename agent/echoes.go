@@ -49,7 +49,6 @@ type addressCheck struct {
 	isOpen  bool
 }
 
-
 // applyAddressChecks starts the checks of request that t lacks. They last as long as t.
 func (a *Agent) applyAddressChecks(t *trace, request *pb.Subscribe) {
 	for _, message := range request.GetAddressChecks() {
