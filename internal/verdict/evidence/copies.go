@@ -18,13 +18,13 @@ type switchPort struct{ switchID, port string }
 func (s *summarizer) findCopies() {
 	var firstMarks map[switchPort]*record
 	floods := floodFinder{summarizer: s}
-	for packetID, grant := range s.listPackets {
+	s.checkShapes(func(packetID int, grant *pb.Grant) bool {
 		records, destination := s.packets[packetID], s.getDestination(s.getOrigin(grant).GetDirection())
 		if destination == nil && s.isFloodedOnlyToGateway(records) {
 			destination = &pb.Destination{SwitchIds: []string{s.evidence.GetSoleGatewayId()}}
 		}
 		if !s.flagCopies(records) && !s.flagFloodedCopy(records, destination, &floods) {
-			continue
+			return true
 		}
 		if firstMarks == nil {
 			firstMarks = s.listFirstMarks()
@@ -33,7 +33,8 @@ func (s *summarizer) findCopies() {
 			records[index].hasCopies = true
 			s.relateToDestination(&records[index], destination, firstMarks)
 		}
-	}
+		return false
+	})
 }
 
 // getDestination returns nil if the plan has no NIC for direction.

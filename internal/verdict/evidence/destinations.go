@@ -34,16 +34,16 @@ func (s *summarizer) findOtherPorts() {
 			}
 		}
 		senders := s.listSenders()
-		for packetID, grant := range s.listPackets {
-			if s.getOrigin(grant).GetDirection() != direction {
-				continue
-			}
+		s.checkShapes(func(packetID int, grant *pb.Grant) bool {
+			isRegular := true
 			for index := range s.packets[packetID] {
-				if held := &s.packets[packetID][index]; isUnlisted[held.eventIndex] {
+				if held := &s.packets[packetID][index]; isUnlisted[held.eventIndex] && s.getOrigin(grant).GetDirection() == direction {
 					s.checkUnlistedPort(s.packets[packetID], held, addresses, senders)
+					isRegular = isRegular && !held.isAtOtherPort
 				}
 			}
-		}
+			return isRegular
+		})
 	}
 }
 
@@ -56,13 +56,14 @@ type portAddress struct {
 // listSenders returns the ports at which packets were marked, with their source addresses.
 func (s *summarizer) listSenders() map[portAddress]bool {
 	senders := map[portAddress]bool{}
-	for packetID := range s.listPackets {
+	s.checkShapes(func(packetID int, _ *pb.Grant) bool {
 		for _, held := range s.packets[packetID] {
 			if event := s.log.events[held.eventIndex]; event.GetKind() == pb.EventKind_arrive && !proof.IsTunnel(event.GetLink()) {
 				senders[portAddress{event.GetPeer(), s.log.tuples[held.flowIndex].Source}] = true
 			}
 		}
-	}
+		return true
+	})
 	return senders
 }
 

@@ -171,8 +171,14 @@ func (p passage) hasSameRoute(other passage) bool {
 func (s *summarizer) numberRoutes(deliveries []passage) {
 	// leaves has the event of each hop's leave on the current route, plus 1.
 	var leaves [math.MaxUint8 + 1]uint16
-	routeNumber := 0
+	// hasChanged is set if the previous packet has changed leaves. Otherwise another of its shape does not either.
+	routeNumber, hasChanged := 0, false
 	for index := range deliveries {
+		if index > 0 && s.shapes[deliveries[index].packetID] == s.shapes[deliveries[index-1].packetID] && !hasChanged {
+			deliveries[index].routeNumber = routeNumber
+			continue
+		}
+		hasChanged = false
 		for _, held := range s.packets[deliveries[index].packetID] {
 			traits := s.log.traits[held.eventIndex]
 			known := &leaves[uint8(traits.getHopIndex())]
@@ -183,7 +189,7 @@ func (s *summarizer) numberRoutes(deliveries []passage) {
 				routeNumber++
 				clear(leaves[uint8(traits.getHopIndex()):])
 			}
-			*known = held.eventIndex + 1
+			*known, hasChanged = held.eventIndex+1, true
 		}
 		deliveries[index].routeNumber = routeNumber
 	}
@@ -191,29 +197,37 @@ func (s *summarizer) numberRoutes(deliveries []passage) {
 
 // splitRuns divides passages where their anchors change to another counter, as after a restart or a change of path.
 // It returns nil if they return to an earlier one: the packets between the marks may then have taken either way.
-func splitRuns(passages []passage) []anchoredRun {
-	var runs []anchoredRun
-	startIndex := 0
-	var maxDeficit int64
-	for index, current := range passages {
+func splitRuns(passages []passage) (runs []anchoredRun) {
+	for startIndex := slices.IndexFunc(passages, func(mark passage) bool { return mark.to != nil }); 0 <= startIndex && startIndex < len(passages); {
+		if slices.ContainsFunc(runs, func(earlier anchoredRun) bool { return earlier.passages[0].hasSameRoute(passages[startIndex]) }) {
+			return nil
+		}
+		run := measureRun(passages[startIndex:])
+		runs, startIndex = append(runs, run), startIndex+len(run.passages)
+	}
+	return runs
+}
+
+// measureRun returns the run with which passages begin. The first must be an anchor.
+func measureRun(passages []passage) anchoredRun {
+	run, first := anchoredRun{passages: passages}, passages[0]
+	firstFromCount, firstToCount, counterNumber := first.from.flowCount, first.to.flowCount, first.to.counterNumber
+	lastToCount, maxDeficit := firstToCount, int64(0)
+	for index := range passages {
+		current := &passages[index]
 		if current.to == nil {
 			continue
 		}
-		if len(runs) == 0 || !runs[len(runs)-1].passages[0].hasSameRoute(current) {
-			if slices.ContainsFunc(runs, func(earlier anchoredRun) bool { return earlier.passages[0].hasSameRoute(current) }) {
-				return nil
-			}
-			if len(runs) > 0 {
-				runs[len(runs)-1].passages = passages[startIndex:index]
-			}
-			runs, startIndex, maxDeficit = append(runs, anchoredRun{passages: passages[index:]}), index, 0
+		if current.to.counterNumber != counterNumber || current.routeNumber != first.routeNumber {
+			run.passages = passages[:index]
+			break
 		}
-		run := &runs[len(runs)-1]
-		run.hasInversion = run.hasInversion || subtractCounts(current.to.flowCount, run.getLastAnchor().to.flowCount) < 0
-		run.lastIndex, run.deficit = index-startIndex, computeDeficit(run.passages[0], current)
+		toCount := current.to.flowCount
+		run.hasInversion = run.hasInversion || subtractCounts(toCount, lastToCount) < 0
+		run.lastIndex, run.deficit = index, subtractCounts(current.from.flowCount, firstFromCount)-subtractCounts(toCount, firstToCount)
 		run.anchorCount++
-		maxDeficit = max(maxDeficit, run.deficit)
+		lastToCount, maxDeficit = toCount, max(maxDeficit, run.deficit)
 		run.noise = max(run.noise, maxDeficit-run.deficit)
 	}
-	return runs
+	return run
 }

@@ -43,7 +43,11 @@ type record struct {
 	hasVanished bool
 	// hasCopies is set if a record of the packet has isCopy.
 	hasCopies bool
-	// These are as in pb.Step.
+	stepFlags
+}
+
+// stepFlags are as in pb.Step.
+type stepFlags struct {
 	isAtOtherPort, mayBeDestination, isCopy, isAtDestinationSwitch, isAtDestinationPort bool
 }
 
@@ -53,6 +57,8 @@ type packetTable struct {
 	packets [][]record
 	storage []record
 	counts  []int
+	// shapes is indexed by packet ID. See numberShapes.
+	shapes []int
 	// passages and deliveries are indexed by counter number.
 	passages, deliveries [][]passage
 	// countChanges are the parts of the balances with path scope, for the timeline.
@@ -105,6 +111,7 @@ func (l *Log) sortByPacket() *packetTable {
 			}
 		}
 	}
+	table.numberShapes()
 	return table
 }
 

@@ -10,31 +10,34 @@ import (
 // voidSharedMarks removes the records of each packet ID that different packets have carried, which leaves it unproven. Open
 // vSwitch without the agent's flows gives later packets the mark of an earlier one, also those of another flow or tenant.
 func (s *summarizer) voidSharedMarks() {
-	for packetID := range s.listPackets {
+	s.checkShapes(func(packetID int, _ *pb.Grant) bool {
 		records := s.packets[packetID]
-		if !s.hasSharedMark(records) {
-			continue
+		isShared, isEverySendLogged := s.hasSharedMark(records)
+		if isShared {
+			s.withholdEpochCompleteness(records[0].epochIndex)
+			s.log.noteForeignPacket(packetID, records[0].flowIndex)
+			s.packets[packetID] = nil
 		}
-		s.withholdEpochCompleteness(records[0].epochIndex)
-		s.log.noteForeignPacket(packetID, records[0].flowIndex)
-		s.packets[packetID] = nil
-	}
+		return isEverySendLogged
+	})
 }
 
 // hasSharedMark reports whether a switch that logged no leave has sent the mark of records on another packet.
-func (s *summarizer) hasSharedMark(records []record) bool {
+func (s *summarizer) hasSharedMark(records []record) (isShared, isEverySendLogged bool) {
+	isEverySendLogged = true
 	for index := range records {
 		arrive := &records[index]
 		if s.log.traits[arrive.eventIndex].getKind() != pb.EventKind_arrive || s.isSendLogged(records[:index], arrive) {
 			continue
 		}
+		isEverySendLogged = false
 		if slices.ContainsFunc(records, func(other record) bool {
 			return s.hasSameMarkAtSender(&other, arrive) && s.isOtherPacket(&other, arrive)
 		}) {
-			return true
+			return true, false
 		}
 	}
-	return false
+	return false, isEverySendLogged
 }
 
 // isSendLogged reports whether arrive is from a port, or one of earlier is its leave.

@@ -61,12 +61,18 @@ func (s *summarizer) followsMarginPause(packetID int, grant *pb.Grant) bool {
 }
 
 func (s *summarizer) haveSameEvents(leftID, rightID int) bool {
-	return slices.EqualFunc(s.packets[leftID], s.packets[rightID], func(left, right record) bool {
-		return left.epochIndex == right.epochIndex && left.eventIndex == right.eventIndex && left.markCheck == right.markCheck &&
-			left.isAtOtherPort == right.isAtOtherPort && left.mayBeDestination == right.mayBeDestination && left.isCopy == right.isCopy &&
-			left.isAtDestinationSwitch == right.isAtDestinationSwitch && left.isAtDestinationPort == right.isAtDestinationPort &&
-			(left.flowIndex == right.flowIndex || s.getCorruptHash(left) == s.getCorruptHash(right))
-	})
+	leftRecords, rightRecords := s.packets[leftID], s.packets[rightID]
+	if len(leftRecords) != len(rightRecords) {
+		return false
+	}
+	for index := range leftRecords {
+		left, right := &leftRecords[index], &rightRecords[index]
+		if left.epochIndex != right.epochIndex || left.eventIndex != right.eventIndex || left.markCheck != right.markCheck || left.stepFlags != right.stepFlags ||
+			(left.flowIndex != right.flowIndex && s.getCorruptHash(*left) != s.getCorruptHash(*right)) {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *summarizer) hashEvents(packetID int) uint64 {

@@ -25,13 +25,15 @@ func (s *summarizer) addMarkPeriods() {
 	}
 	// periods has the period of each packet.
 	periods := make([]*pb.MarkPeriod, len(s.packets))
-	lastMarkTimes := map[*pb.MarkPeriod]int64{}
+	// lastMarkTimes has the order of the evidence's periods.
+	var lastMarkTimes []int64
 	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
 		listMarkTimes := func(yield func(int, int64) bool) {
 			for packetID, grant := range s.listPackets {
-				records := s.packets[packetID]
-				index := slices.IndexFunc(records, func(held record) bool { return s.getClock(&held).IsKnown() })
-				if s.getOrigin(grant).GetDirection() == direction && index >= 0 && !yield(packetID, records[index].time+offsets[records[index].epochIndex]) {
+				if s.getOrigin(grant).GetDirection() != direction {
+					continue
+				}
+				if dated := s.findDatedRecord(packetID); dated != nil && !yield(packetID, dated.time+offsets[dated.epochIndex]) {
 					return
 				}
 			}
@@ -53,47 +55,58 @@ func (s *summarizer) addMarkPeriods() {
 		for start := firstTime; start <= lastTime; start += duration {
 			s.evidence.MarkPeriods = append(s.evidence.MarkPeriods, &pb.MarkPeriod{Direction: direction, Interval: &pb.Interval{Start: start, End: min(start+duration, lastTime)}})
 		}
+		lastMarkTimes = append(lastMarkTimes, slices.Repeat([]int64{fact.DistantPast}, len(s.evidence.MarkPeriods)-firstIndex)...)
 		for packetID, markTime := range listMarkTimes {
-			periods[packetID] = s.evidence.MarkPeriods[firstIndex+int((markTime-firstTime)/duration)]
+			index := firstIndex + int((markTime-firstTime)/duration)
+			periods[packetID], lastMarkTimes[index] = s.evidence.MarkPeriods[index], max(lastMarkTimes[index], markTime)
 			periods[packetID].PacketIds = appendID(periods[packetID].PacketIds, uint32(packetID))
-			if latest, found := lastMarkTimes[periods[packetID]]; !found || markTime > latest {
-				lastMarkTimes[periods[packetID]] = markTime
-			}
 		}
 	}
 	for _, change := range s.countChanges {
 		if period := periods[change.packetID]; period != nil {
 			period.EnteredCount, period.MissingCount = period.EnteredCount+uint64(change.enteredCount), period.MissingCount+uint64(change.missingCount)
 			if change.missingCount > 0 {
-				s.widenPeriod(period, change, lastMarkTimes)
+				lastMarkTimes = s.widenPeriod(period, change, lastMarkTimes)
 			}
 		}
 	}
 }
 
+// findDatedRecord returns the first record of packetID on a known clock, or nil.
+func (s *summarizer) findDatedRecord(packetID int) *record {
+	for index := range s.packets[packetID] {
+		if held := &s.packets[packetID][index]; s.log.epochs[held.epochIndex].clock.IsKnown() {
+			return held
+		}
+	}
+	return nil
+}
+
 // widenPeriod extends period, which has the mark of change, over the time without marks in which its packets may have
-// gone missing.
-func (s *summarizer) widenPeriod(period *pb.MarkPeriod, change countChange, lastMarkTimes map[*pb.MarkPeriod]int64) {
+// gone missing. It returns lastMarkTimes without those of the periods that it has removed.
+func (s *summarizer) widenPeriod(period *pb.MarkPeriod, change countChange, lastMarkTimes []int64) []int64 {
 	periods := s.evidence.MarkPeriods
 	index := slices.Index(periods, period)
 	if change.isTail {
 		if closeTime, _, isClosed := s.findCloseTime(change.packetID); isClosed && (index == len(periods)-1 || periods[index+1].GetDirection() != period.GetDirection()) {
 			period.Interval.End = max(period.Interval.GetEnd(), closeTime)
 		}
-		return
+		return lastMarkTimes
 	}
 	earlierIndex := index - 1
 	for earlierIndex >= 0 && len(periods[earlierIndex].GetPacketIds()) == 0 {
 		earlierIndex--
 	}
 	if earlierIndex < 0 || periods[earlierIndex].GetDirection() != period.GetDirection() || int(period.PacketIds[0].GetFirst()) != change.packetID {
-		return
+		return lastMarkTimes
 	}
 	earlier := periods[earlierIndex]
-	if markTime := lastMarkTimes[earlier]; period.Interval.GetStart()-markTime > minPeriodDuration/2 {
+	if markTime := lastMarkTimes[earlierIndex]; period.Interval.GetStart()-markTime > minPeriodDuration/2 {
 		earlier.Interval.End, period.Interval.Start = markTime, markTime
 		s.evidence.MarkPeriods = slices.Delete(periods, earlierIndex+1, index)
+		return slices.Delete(lastMarkTimes, earlierIndex+1, index)
 	}
+	return lastMarkTimes
 }
 
 // addUnreportedMarkGaps measures the gaps in which a first hop may have stalled without reporting it.
