@@ -38,6 +38,8 @@ type Session struct {
 	batchQueue    classqueue.Queue[subscription]
 	// refusals are the replies that belong to no subscription.
 	refusals []*pb.HopStatus
+	// description is set from a request for it until the next message.
+	description *pb.AgentDescription
 	// drainingReleases has the tags whose conditional release waits for Datapath.Drain.
 	drainingReleases map[mark.Tag]bool
 	// connectionClock follows CollectorMessage.connection_age.
@@ -80,6 +82,13 @@ func (s *Session) Close() {
 
 // Handle applies the requests in message.
 func (s *Session) Handle(message *pb.CollectorMessage) {
+	if message.GetRequestsDescription() {
+		description := s.agent.describe()
+		s.runLocked(func() {
+			s.description = description
+			s.agent.deferCall(s.notify)
+		})
+	}
 	if message.HeartbeatInterval != nil {
 		s.runLocked(func() { s.setHeartbeatInterval(message.GetHeartbeatInterval()) })
 	}
@@ -234,7 +243,9 @@ func (s *Session) buildMessage(maxBatchCount int) *pb.AgentMessage {
 	var statuses []*pb.HopStatus
 	var logSlices []logSlice
 	var receipts []pendingReceipt
+	var description *pb.AgentDescription
 	s.runLocked(func() {
+		description, s.description = s.description, nil
 		statuses = s.takeStatuses()
 		receipts = s.agent.listPendingReceipts(statuses)
 		if logSlices = s.takeLogSlices(maxBatchCount); len(statuses)+len(logSlices) > 0 {
@@ -244,10 +255,10 @@ func (s *Session) buildMessage(maxBatchCount int) *pb.AgentMessage {
 	for _, pending := range receipts {
 		pending.epoch.Receipt = pending.sign()
 	}
-	if len(statuses) == 0 && len(logSlices) == 0 {
+	if len(statuses) == 0 && len(logSlices) == 0 && description == nil {
 		return nil
 	}
-	message := &pb.AgentMessage{Statuses: statuses}
+	message := &pb.AgentMessage{Statuses: statuses, Description: description}
 	for index := range logSlices {
 		message.Batches = append(message.Batches, logSlices[index].encode())
 	}

@@ -40,7 +40,7 @@ func NewRootCommand() *cobra.Command {
 	}
 	addGroup("Tracing", newTraceCommand(), newBatchCommand(), newRerunCommand(), newWatchCommand(), newCancelCommand(), newParseFlowCommand())
 	addGroup("Results", newGetCommand(), newListCommand(), newIncidentsCommand(), newVerifyCommand())
-	addGroup("Operation", append(daemon.Commands(), newParentCommand("agent", "Run an agent beside a switch", linux.NewCommand(), ovs.NewCommand()), newInventoryCommand(), newEnrolmentCommand(), newStatusCommand())...)
+	addGroup("Operation", append(daemon.Commands(), newParentCommand("agent", "Run an agent beside a switch", linux.NewCommand(), ovs.NewCommand()), newInventoryCommand(), newEnrolmentCommand(), newStatusCommand(), newCheckCommand())...)
 	root.AddCommand(newVersionCommand())
 	return root
 }

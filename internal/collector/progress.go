@@ -13,17 +13,18 @@ import (
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
 )
 
-const maxProgressRequestSize = 1 << 10
+// maxRequestSize holds the names and addresses of the switches of one check.
+const maxRequestSize = 1 << 20
 
 // Handler serves CollectorService. The listener must admit only controllers.
 func (c *Collector) Handler() http.Handler {
-	_, handler := hoptracev1connect.NewCollectorServiceHandler(progressService{c}, connect.WithReadMaxBytes(maxProgressRequestSize))
+	_, handler := hoptracev1connect.NewCollectorServiceHandler(controllerService{c}, connect.WithReadMaxBytes(maxRequestSize))
 	return handler
 }
 
-type progressService struct{ collector *Collector }
+type controllerService struct{ collector *Collector }
 
-func (s progressService) GetProgress(ctx context.Context, request *connect.Request[pb.GetProgressRequest]) (*connect.Response[pb.GetProgressResponse], error) {
+func (s controllerService) GetProgress(ctx context.Context, request *connect.Request[pb.GetProgressRequest]) (*connect.Response[pb.GetProgressResponse], error) {
 	tag := mark.Tag(request.Msg.GetTag())
 	if progress := s.collector.getProgress(ctx, tag); progress != nil {
 		return connect.NewResponse(&pb.GetProgressResponse{Progress: progress}), nil

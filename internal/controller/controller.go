@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -61,6 +62,7 @@ type Controller struct {
 	metrics *metrics
 	// importSlot admits one import at a time, because each is held in memory.
 	importSlot  chan struct{}
+	checkCount  atomic.Int32
 	submissions submissionLimiter
 	tenantLoad  tenantLoad
 	retries     retrySchedule

@@ -34,6 +34,7 @@ var requiredRoles = map[string]auth.Role{
 	hoptracev1connect.TraceServiceCreateTracesProcedure:        auth.RoleTracer,
 	hoptracev1connect.TraceServiceWatchVerdictsProcedure:       auth.RoleViewer,
 	hoptracev1connect.TraceServiceCancelTraceProcedure:         auth.RoleTracer,
+	hoptracev1connect.TraceServiceCheckSwitchesProcedure:       auth.RoleTracer,
 	hoptracev1connect.TraceServiceGetTraceProcedure:            auth.RoleViewer,
 	hoptracev1connect.TraceServiceWatchTraceProcedure:          auth.RoleViewer,
 	hoptracev1connect.TraceServiceListTracesProcedure:          auth.RoleViewer,

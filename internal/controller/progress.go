@@ -22,10 +22,8 @@ func (c *Controller) fetchProgress(ctx context.Context, tag mark.Tag) *pb.Progre
 		return nil
 	}
 	for _, driver := range c.commits.ListDrivers(tag) {
-		client := hoptracev1connect.NewCollectorServiceClient(c.config.CollectorClient, "https://"+driver.GetAddress(),
-			connect.WithReadMaxBytes(maxProgressBytes), connect.WithAcceptCompression("gzip", nil, nil))
 		callContext, cancel := context.WithTimeout(ctx, progressTimeout)
-		response, err := client.GetProgress(callContext, connect.NewRequest(&pb.GetProgressRequest{Tag: uint64(tag)}))
+		response, err := c.newCollectorClient(driver, maxProgressBytes).GetProgress(callContext, connect.NewRequest(&pb.GetProgressRequest{Tag: uint64(tag)}))
 		cancel()
 		if err == nil {
 			return response.Msg.GetProgress()
@@ -35,4 +33,9 @@ func (c *Controller) fetchProgress(ctx context.Context, tag mark.Tag) *pb.Progre
 		}
 	}
 	return nil
+}
+
+func (c *Controller) newCollectorClient(collector *pb.CollectorStatus, maxResponseBytes int) hoptracev1connect.CollectorServiceClient {
+	return hoptracev1connect.NewCollectorServiceClient(c.config.CollectorClient, "https://"+collector.GetAddress(),
+		connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
 }

@@ -138,6 +138,11 @@ func (c *Client) ListIncidents(ctx context.Context, request *pb.ListIncidentsReq
 	return callTraceService(ctx, c, traceService.ListIncidents, request)
 }
 
+// CheckSwitches checks one page of switches.
+func (c *Client) CheckSwitches(ctx context.Context, request *pb.CheckSwitchesRequest) (*pb.CheckSwitchesResponse, error) {
+	return callTraceService(ctx, c, traceService.CheckSwitches, request)
+}
+
 // GetStatus returns the cluster's status.
 func (c *Client) GetStatus(ctx context.Context) (*pb.GetStatusResponse, error) {
 	return callTraceService(ctx, c, traceService.GetStatus, &pb.GetStatusRequest{})

@@ -83,6 +83,7 @@ func NewHandler(service Service, authenticator auth.Authenticator, signOuts Sign
 		"GET /traces/{id}":         s.showTrace,
 		"GET /traces/{id}/export":  s.exportTrace,
 		"POST /traces/{id}/cancel": s.cancelTrace,
+		"GET /check":               s.showCheck,
 		"GET /incidents":           s.showIncidents,
 		"/":                        reportUnknownPage,
 	} {

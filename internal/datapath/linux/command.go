@@ -31,7 +31,7 @@ type config struct {
 	northboundAddresses                                      string
 	socketMarkMask, ringKiB, fingerprintCount                uint32
 	minUnderlayMTU                                           uint16
-	refreshInterval                                          time.Duration
+	refreshInterval, refusalPeriod                           time.Duration
 }
 
 // NewCommand returns the command "linux".
@@ -50,7 +50,13 @@ func NewCommand() *cobra.Command {
 			if err := c.validate(); err != nil {
 				return err
 			}
-			return options.Run(command, func(ctx context.Context, process *agentprocess.Process) error { return run(ctx, &c, process) })
+			return options.Run(command, func(ctx context.Context, process *agentprocess.Process) error {
+				err := run(ctx, &c, process)
+				if refusal := describeRefusal(err); refusal != nil {
+					process.ReportRefusal(ctx, c.refusalPeriod, refusal)
+				}
+				return err
+			})
 		},
 	}
 	options.AddFlags(command)
@@ -71,6 +77,8 @@ func NewCommand() *cobra.Command {
 	flags.Uint32Var(&c.ringKiB, "ring-kib", 16<<10, "size of the kernel's buffer of events; a marked packet takes 0.6 KiB")
 	flags.Uint32Var(&c.fingerprintCount, "fingerprint-count", 1<<20, "unmarked tunnel packets of traced flows in each of the kernel's two rings of fingerprints; a packet takes 24 bytes")
 	flags.DurationVar(&c.refreshInterval, "refresh-interval", 2*time.Second, "time between readings of the interfaces, the peers and the ports")
+	// It is off by default, so that an agent that is started by hand exits at once. See journal/switch-check.md.
+	flags.DurationVar(&c.refusalPeriod, "refusal-period", 0, "time for which an agent that refuses its host tells hoptrace check why, before it exits")
 	cobra.CheckErr(command.MarkFlagRequired("underlay-interface"))
 	command.MarkFlagsOneRequired("ovn", "peers-file")
 	return command

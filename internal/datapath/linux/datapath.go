@@ -26,6 +26,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/nftrace"
 	"github.com/curiocloud/hoptrace/internal/datapath/ovn"
 	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // datapath is the agent.Datapath and the agent.Offload of the host. One goroutine reads events, one runs rounds,
@@ -49,6 +50,7 @@ type datapath struct {
 	// wake starts a round, and ruleChanges a refresh.
 	wake, ruleChanges chan struct{}
 	unprovenCount     prometheus.Counter
+	limitations       atomic.Pointer[[]*pb.Limitation]
 
 	// These have mutexes of their own, which are never held during a call of the agent.
 	rules       ruleTable
@@ -114,7 +116,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 	if d.topology, err = d.readTopology(ctx); err != nil {
 		return err
 	}
-	if d.hooks, err = hooks.Load(hooks.Config{SocketMarkMask: c.socketMarkMask, RingBytes: c.ringKiB << 10, FingerprintCount: c.fingerprintCount, ReportsUpcalls: c.usesOVN}); err != nil {
+	if d.hooks, err = hooks.Load(hooks.Config{SocketMarkMask: c.socketMarkMask, RingBytes: c.ringKiB << 10, FingerprintCount: c.fingerprintCount, ReportsUpcalls: c.usesOVN, FollowsUnknownSources: c.usesOVN}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.hooks.Close()) }()
@@ -135,9 +137,11 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 	d.checkMarkReaders(ctx)
 	defer d.detachInterfaces()
 	defer d.removeSplitter()
-	if err := d.applyTopology(); errors.Is(err, ovn.ErrUnsupportedHost) || len(d.view.Load().underlays) == 0 {
-		return err
+	topologyError := d.applyTopology()
+	if errors.Is(topologyError, ovn.ErrUnsupportedHost) || len(d.view.Load().underlays) == 0 {
+		return topologyError
 	}
+	d.refreshLimitations(topologyError)
 	d.registerMetrics(process.Registry)
 	agentConfig := agent.Config{
 		Datapath: d, Offload: d, DefersHooks: true, CountsPrefixes: true, AcceptsProbeProtocol: true, HasFingerprints: true, FingerprintRings: d,

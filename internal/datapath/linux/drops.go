@@ -103,6 +103,10 @@ func (d *datapath) recordDrops(ctx context.Context, unsent []*visit) {
 			}
 			continue
 		}
+		if v.hasUnknownSource {
+			d.recordUnknownSource(v)
+			continue
+		}
 		if d.recordDownPorts(v); v.hasLeft() {
 			d.recordPortDrops(v)
 			d.recordCopyDrops(ctx, v)

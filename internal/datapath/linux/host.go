@@ -20,6 +20,10 @@ func refuseHost(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ovn.ErrUnsupportedHost, fmt.Sprintf(format, arguments...))
 }
 
+func refuseOffload(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ovn.ErrOffload, fmt.Sprintf(format, arguments...))
+}
+
 // lockNamespace fails while another agent runs in this network namespace. Each would take the other's slot numbers in
 // skb->mark for its own. The name of an abstract socket belongs to the namespace, and is free once its process has ended.
 func lockNamespace() (io.Closer, error) {
@@ -52,7 +56,7 @@ func (c *config) assignRoles(links []netlink.Link, described topology, layout li
 			roles[link] = hooks.PlainTunnel
 		}
 		if attributes := link.Attrs(); roles[link] != 0 && attributes.MasterIndex == 0 && attributes.Promisc > 0 && hasLink(links, userSpaceDatapathName) {
-			return nil, refuseHost("%s is a port of a user-space datapath of Open vSwitch, whose packets bypass the kernel's hooks", name)
+			return nil, refuseOffload("%s is a port of a user-space datapath of Open vSwitch, whose packets bypass the kernel's hooks", name)
 		}
 		if err := checkLink(link, roles[link]); err != nil {
 			return nil, err
@@ -83,7 +87,7 @@ func checkLink(link netlink.Link, role hooks.Role) error {
 	case attributes.EncapType != "ether":
 		return refuseHost("%s has the link type %s, expected Ethernet", attributes.Name, attributes.EncapType)
 	case attributes.Xdp != nil && attributes.Xdp.Attached:
-		return refuseHost("%s has an XDP program, which can drop or redirect packets before the hooks", attributes.Name)
+		return refuseOffload("%s has an XDP program, which can drop or redirect packets before the hooks", attributes.Name)
 	case role == hooks.Underlay && slices.Contains([]string{"bond", "team", "vlan", "bridge", "openvswitch"}, link.Type()):
 		return refuseHost("--underlay-interface %s has the type %s, and a packet can be lost below it; give its physical interfaces", attributes.Name, link.Type())
 	case role == hooks.Tunnel:

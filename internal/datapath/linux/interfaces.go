@@ -37,6 +37,7 @@ type hostView struct {
 	portIndexes map[string]uint32
 	linkLayout
 	localAddresses map[netip.Addr]bool
+	tunnelPorts    map[uint16]hooks.TunnelPort
 }
 
 // isLocal reports whether the host has address. It may have taken it over since the refresh.
@@ -106,6 +107,7 @@ func (d *datapath) runRefreshes(ctx context.Context) error {
 		if errors.Is(err, ovn.ErrUnsupportedHost) {
 			return err
 		}
+		d.refreshLimitations(err)
 		d.refreshWarning.report(ctx, d.logger, "the host could not be read in full; keeping its previous state", err)
 		changeTime = startTime.Add(changeSpacingFactor * time.Since(startTime))
 	}
@@ -159,7 +161,7 @@ func (d *datapath) applyTopology() error {
 	}
 	d.hooks.SetPeerSwitches(d.topology.peers)
 	view := &hostView{peers: d.topology.peers, peerAddresses: map[string][]netip.Addr{}, interfaces: map[uint32]*hookedInterface{}, portIndexes: map[string]uint32{}}
-	view.linkLayout = layout
+	view.linkLayout, view.tunnelPorts = layout, tunnelPorts
 	if view.localAddresses, err = listLocalAddresses(); err != nil {
 		return err
 	}

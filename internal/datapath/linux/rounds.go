@@ -114,7 +114,7 @@ func (d *datapath) takeSettledVisits(completeTime time.Duration) (unsent []*visi
 	for key, v := range d.visits {
 		switch tag := v.tag; {
 		case v.isSettled(completeTime):
-			if delete(d.visits, key); v.isForeign || (v.logged.IsLogged() && (!v.hasLeft() || len(v.drops) > 0 || v.hasOVNCopies || len(v.downIndexes) > 0)) {
+			if delete(d.visits, key); v.isForeign || (v.logged.IsLogged() && (!v.hasLeft() || len(v.drops) > 0 || v.hasUnknownSource || v.hasOVNCopies || len(v.downIndexes) > 0)) {
 				unsent = append(unsent, v)
 			}
 		case v.hasQueuedCopy() && v.lastEventTime < d.lostEventTime:

@@ -125,7 +125,7 @@ func hasKernelDatapath() bool {
 func checkFlowtables() error {
 	flowtable, err := nftrace.FindOffloadedFlowtable()
 	if flowtable != "" {
-		return refuseHost("the nftables flowtable %s has the flag offload, and offloaded packets bypass the kernel's hooks", flowtable)
+		return refuseOffload("the nftables flowtable %s has the flag offload, and offloaded packets bypass the kernel's hooks", flowtable)
 	}
 	return err
 }

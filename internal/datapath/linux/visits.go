@@ -22,6 +22,8 @@ type visit struct {
 	logged agent.Visit
 	// isForeign is set for a tunnel packet that is addressed to another host, as a flooded one is. It has no records.
 	isForeign bool
+	// hasUnknownSource is set for a tunnel packet from an address that is no peer.
+	hasUnknownSource bool
 	// arrival is the first one, and packet its description.
 	arrival hooks.Event
 	packet  agent.Packet
@@ -165,7 +167,7 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, isForeign: true})
 	case event.Kind == hooks.Arrived:
 		packet.IsAddressed = d.isAddressed(view, event)
-		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, logged: d.tracer.ArriveFromTunnel(peer, link, encodedMark, &packet)})
+		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, logged: d.tracer.ArriveFromTunnel(peer, link, encodedMark, &packet), hasUnknownSource: view.peers[event.Peer.Get()] == ""})
 	case event.Kind == hooks.Decapsulated || isForeign:
 		d.tracer.DeclareLostRecords(carried.Tag, packet.Time, packet.Time)
 		return

@@ -117,6 +117,9 @@ func (e *Explainer) Explain(ctx context.Context, packet *Packet) (Explanation, e
 	if err != nil {
 		return Explanation{}, err
 	}
+	if _, hasInput := state.findInputInterface(packet); !hasInput && packet.Peer.IsValid() {
+		return Explanation{IsDropped: true, Drop: &agent.Drop{Reason: pb.DropReason_unknown_tunnel_source, Detail: "source " + packet.Peer.String()}}, nil
+	}
 	trace, isEgressOnly, err := chooseTrace(packet, func(simulated *Packet) (string, error) {
 		return traceToZone(packet, func(states []string) (string, error) { return e.tracePacket(ctx, state, simulated, states) })
 	})

@@ -13,6 +13,9 @@ import (
 // ErrUnsupportedHost is returned for a host on which an agent's records would be wrong.
 var ErrUnsupportedHost = errors.New("this host is not supported")
 
+// ErrOffload is an ErrUnsupportedHost whose packets bypass the kernel's hooks.
+var ErrOffload = fmt.Errorf("%w", ErrUnsupportedHost)
+
 // Host is one chassis.
 type Host struct {
 	// RunDirectory holds the sockets of Open vSwitch.
@@ -59,7 +62,7 @@ func (h *Host) readLocalState(ctx context.Context) (*localState, error) {
 	}
 	for _, listed := range bridges {
 		if listed.Name == state.bridgeName && cmp.Or(listed.DatapathType, "system") != "system" {
-			return nil, fmt.Errorf("%w: bridge %s has datapath_type=%s, whose packets bypass the kernel's hooks", ErrUnsupportedHost, listed.Name, listed.DatapathType)
+			return nil, fmt.Errorf("%w: bridge %s has datapath_type=%s, whose packets bypass the kernel's hooks", ErrOffload, listed.Name, listed.DatapathType)
 		}
 	}
 	return state, nil
@@ -68,7 +71,7 @@ func (h *Host) readLocalState(ctx context.Context) (*localState, error) {
 func (s *switchSettings) checkOffload() error {
 	// Open vSwitch ignores the letter case of a boolean.
 	if strings.EqualFold(s.OtherConfig["hw-offload"], "true") {
-		return fmt.Errorf("%w: Open vSwitch has other_config:hw-offload=true, and offloaded packets bypass the kernel's hooks", ErrUnsupportedHost)
+		return fmt.Errorf("%w: Open vSwitch has other_config:hw-offload=true, and offloaded packets bypass the kernel's hooks", ErrOffload)
 	}
 	return nil
 }

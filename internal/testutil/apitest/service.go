@@ -217,3 +217,14 @@ func (s *Service) GetStatus(context.Context, *connect.Request[pb.GetStatusReques
 		Collectors:          []*pb.CollectorStatus{{Name: "k1", Address: "k1:7444", RunningTraceCount: 2}},
 	}), nil
 }
+
+// CheckSwitches returns two pages: a traceable switch, and one without an agent.
+func (s *Service) CheckSwitches(_ context.Context, request *connect.Request[pb.CheckSwitchesRequest]) (*connect.Response[pb.CheckSwitchesResponse], error) {
+	response := &pb.CheckSwitchesResponse{SwitchCount: 2, NextPageToken: "host-1", Checks: []*pb.SwitchCheck{{SwitchId: "host-1", Traceability: pb.Traceability_traceable}}}
+	if request.Msg.GetPageToken() != "" {
+		response.NextPageToken, response.Checks = "", []*pb.SwitchCheck{{SwitchId: "host-2", Traceability: pb.Traceability_untraceable, Limitations: []*pb.Limitation{
+			{Topic: pb.LimitationTopic_topic_agent, IsBlocking: true, Effect: "No agent answers.", Remedy: "Start the agent.", Detail: "<refused>\x1b"},
+		}}}
+	}
+	return connect.NewResponse(response), nil
+}

@@ -62,10 +62,12 @@ var arrivalLogged = premise[packetQuestion]{"ArrivalLogged", pb.InconclusiveReas
 // address the hop has taken over.
 var predecessorSent = premise[packetQuestion]{"PredecessorSent", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
 	arrival := q.GetEvent(q.arrive)
+	// A hop that does not know the packet's source cannot name its sender, so that must have named the hop.
+	hasUnknownSource := q.GetEvent(q.last).GetDrop().GetReason() == pb.DropReason_unknown_tunnel_source
 	if !IsTunnel(arrival.GetLink()) || slices.ContainsFunc(q.steps, func(step *pb.Step) bool {
 		event := q.GetEvent(step)
-		return event.GetKind() == pb.EventKind_leave && event.GetHopIndex()+1 == arrival.GetHopIndex() &&
-			q.GetEpoch(step).GetSwitchId() == arrival.GetPeer()
+		isSender := q.GetEpoch(step).GetSwitchId() == arrival.GetPeer() || (hasUnknownSource && event.GetPeer() == q.epoch.GetSwitchId())
+		return event.GetKind() == pb.EventKind_leave && event.GetHopIndex()+1 == arrival.GetHopIndex() && isSender
 	}) {
 		return fact.Result{}
 	}

@@ -29,6 +29,8 @@ type CollectorMessage struct {
 	// When the collector sent the message, counted from the start of the connection. The leases of a message that has
 	// waited in the network or a socket are shorter by that wait.
 	ConnectionAge *int64 `protobuf:"varint,4,opt,name=connection_age,json=connectionAge,proto3,oneof" json:"connection_age,omitempty"`
+	// The agent's next message has its description. An agent of 0.3.0 ignores it.
+	RequestsDescription bool `protobuf:"varint,145,opt,name=requests_description,json=requestsDescription,proto3" json:"requests_description,omitempty"`
 	// Unless it is 0, the agent sends a heartbeat whenever it has sent nothing for this long, until a message has another value.
 	// A heartbeat is a HopStatus without any field. An agent of 0.3.0 sends none.
 	HeartbeatInterval *int64 `protobuf:"varint,160,opt,name=heartbeat_interval,json=heartbeatInterval,proto3,oneof" json:"heartbeat_interval,omitempty"`
@@ -94,6 +96,13 @@ func (x *CollectorMessage) GetConnectionAge() int64 {
 	return 0
 }
 
+func (x *CollectorMessage) GetRequestsDescription() bool {
+	if x != nil {
+		return x.RequestsDescription
+	}
+	return false
+}
+
 func (x *CollectorMessage) GetHeartbeatInterval() int64 {
 	if x != nil && x.HeartbeatInterval != nil {
 		return *x.HeartbeatInterval
@@ -105,6 +114,7 @@ type AgentMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Statuses      []*HopStatus           `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
 	Batches       []*RecordBatch         `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
+	Description   *AgentDescription      `protobuf:"bytes,145,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +159,13 @@ func (x *AgentMessage) GetStatuses() []*HopStatus {
 func (x *AgentMessage) GetBatches() []*RecordBatch {
 	if x != nil {
 		return x.Batches
+	}
+	return nil
+}
+
+func (x *AgentMessage) GetDescription() *AgentDescription {
+	if x != nil {
+		return x.Description
 	}
 	return nil
 }
@@ -1943,20 +1960,22 @@ var File_hoptrace_v1_agent_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x17hoptrace/v1/agent.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\x1a\x18hoptrace/v1/signed.proto\"\xb5\x02\n" +
+	"\x17hoptrace/v1/agent.proto\x12\vhoptrace.v1\x1a\x17hoptrace/v1/check.proto\x1a\x18hoptrace/v1/record.proto\x1a\x18hoptrace/v1/signed.proto\"\xe9\x02\n" +
 	"\x10CollectorMessage\x126\n" +
 	"\n" +
 	"subscribes\x18\x01 \x03(\v2\x16.hoptrace.v1.SubscribeR\n" +
 	"subscribes\x12,\n" +
 	"\afetches\x18\x02 \x03(\v2\x12.hoptrace.v1.FetchR\afetches\x120\n" +
 	"\breleases\x18\x03 \x03(\v2\x14.hoptrace.v1.ReleaseR\breleases\x12*\n" +
-	"\x0econnection_age\x18\x04 \x01(\x03H\x00R\rconnectionAge\x88\x01\x01\x123\n" +
+	"\x0econnection_age\x18\x04 \x01(\x03H\x00R\rconnectionAge\x88\x01\x01\x122\n" +
+	"\x14requests_description\x18\x91\x01 \x01(\bR\x13requestsDescription\x123\n" +
 	"\x12heartbeat_interval\x18\xa0\x01 \x01(\x03H\x01R\x11heartbeatInterval\x88\x01\x01B\x11\n" +
 	"\x0f_connection_ageB\x15\n" +
-	"\x13_heartbeat_interval\"v\n" +
+	"\x13_heartbeat_interval\"\xb8\x01\n" +
 	"\fAgentMessage\x122\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x16.hoptrace.v1.HopStatusR\bstatuses\x122\n" +
-	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\"\xfc\x06\n" +
+	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\x12@\n" +
+	"\vdescription\x18\x91\x01 \x01(\v2\x1d.hoptrace.v1.AgentDescriptionR\vdescription\"\xfc\x06\n" +
 	"\tSubscribe\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1b\n" +
 	"\tdriver_id\x18\x02 \x01(\x06R\bdriverId\x12!\n" +
@@ -2172,14 +2191,15 @@ var file_hoptrace_v1_agent_proto_goTypes = []any{
 	(*UsageReceipt)(nil),     // 16: hoptrace.v1.UsageReceipt
 	(*FinalUsage)(nil),       // 17: hoptrace.v1.FinalUsage
 	(*RecordBatch)(nil),      // 18: hoptrace.v1.RecordBatch
-	(*NetworkFlow)(nil),      // 19: hoptrace.v1.NetworkFlow
-	(*SignedMessage)(nil),    // 20: hoptrace.v1.SignedMessage
-	(*Flow)(nil),             // 21: hoptrace.v1.Flow
-	(*Range)(nil),            // 22: hoptrace.v1.Range
-	(*PacketFilter)(nil),     // 23: hoptrace.v1.PacketFilter
-	(ArmState)(0),            // 24: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),    // 25: hoptrace.v1.SamplerStatus
-	(*AddressPeriod)(nil),    // 26: hoptrace.v1.AddressPeriod
+	(*AgentDescription)(nil), // 19: hoptrace.v1.AgentDescription
+	(*NetworkFlow)(nil),      // 20: hoptrace.v1.NetworkFlow
+	(*SignedMessage)(nil),    // 21: hoptrace.v1.SignedMessage
+	(*Flow)(nil),             // 22: hoptrace.v1.Flow
+	(*Range)(nil),            // 23: hoptrace.v1.Range
+	(*PacketFilter)(nil),     // 24: hoptrace.v1.PacketFilter
+	(ArmState)(0),            // 25: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),    // 26: hoptrace.v1.SamplerStatus
+	(*AddressPeriod)(nil),    // 27: hoptrace.v1.AddressPeriod
 }
 var file_hoptrace_v1_agent_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.CollectorMessage.subscribes:type_name -> hoptrace.v1.Subscribe
@@ -2187,40 +2207,41 @@ var file_hoptrace_v1_agent_proto_depIdxs = []int32{
 	10, // 2: hoptrace.v1.CollectorMessage.releases:type_name -> hoptrace.v1.Release
 	11, // 3: hoptrace.v1.AgentMessage.statuses:type_name -> hoptrace.v1.HopStatus
 	18, // 4: hoptrace.v1.AgentMessage.batches:type_name -> hoptrace.v1.RecordBatch
-	3,  // 5: hoptrace.v1.Subscribe.samplers:type_name -> hoptrace.v1.Sampler
-	4,  // 6: hoptrace.v1.Subscribe.counters:type_name -> hoptrace.v1.Counter
-	19, // 7: hoptrace.v1.Subscribe.fingerprint_scopes:type_name -> hoptrace.v1.NetworkFlow
-	5,  // 8: hoptrace.v1.Subscribe.fingerprint_queries:type_name -> hoptrace.v1.FingerprintQuery
-	20, // 9: hoptrace.v1.Subscribe.committed_grants:type_name -> hoptrace.v1.SignedMessage
-	6,  // 10: hoptrace.v1.Subscribe.claims:type_name -> hoptrace.v1.Claim
-	7,  // 11: hoptrace.v1.Subscribe.address_checks:type_name -> hoptrace.v1.AddressCheck
-	21, // 12: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
-	22, // 13: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
-	23, // 14: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
-	19, // 15: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
-	23, // 16: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
-	19, // 17: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
-	19, // 18: hoptrace.v1.Claim.flow:type_name -> hoptrace.v1.NetworkFlow
-	24, // 19: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
-	25, // 20: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
-	13, // 21: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
-	8,  // 22: hoptrace.v1.HopStatus.claims:type_name -> hoptrace.v1.ClaimStatus
-	26, // 23: hoptrace.v1.HopStatus.address_periods:type_name -> hoptrace.v1.AddressPeriod
-	4,  // 24: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
-	12, // 25: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
-	12, // 26: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
-	19, // 27: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
-	20, // 28: hoptrace.v1.EndedEpoch.receipt:type_name -> hoptrace.v1.SignedMessage
-	15, // 29: hoptrace.v1.CommittedGrants.samplers:type_name -> hoptrace.v1.CommittedSampler
-	3,  // 30: hoptrace.v1.CommittedSampler.selection:type_name -> hoptrace.v1.Sampler
-	22, // 31: hoptrace.v1.CommittedSampler.grants:type_name -> hoptrace.v1.Range
-	17, // 32: hoptrace.v1.UsageReceipt.usages:type_name -> hoptrace.v1.FinalUsage
-	22, // 33: hoptrace.v1.FinalUsage.used_ids:type_name -> hoptrace.v1.Range
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	19, // 5: hoptrace.v1.AgentMessage.description:type_name -> hoptrace.v1.AgentDescription
+	3,  // 6: hoptrace.v1.Subscribe.samplers:type_name -> hoptrace.v1.Sampler
+	4,  // 7: hoptrace.v1.Subscribe.counters:type_name -> hoptrace.v1.Counter
+	20, // 8: hoptrace.v1.Subscribe.fingerprint_scopes:type_name -> hoptrace.v1.NetworkFlow
+	5,  // 9: hoptrace.v1.Subscribe.fingerprint_queries:type_name -> hoptrace.v1.FingerprintQuery
+	21, // 10: hoptrace.v1.Subscribe.committed_grants:type_name -> hoptrace.v1.SignedMessage
+	6,  // 11: hoptrace.v1.Subscribe.claims:type_name -> hoptrace.v1.Claim
+	7,  // 12: hoptrace.v1.Subscribe.address_checks:type_name -> hoptrace.v1.AddressCheck
+	22, // 13: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
+	23, // 14: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
+	24, // 15: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
+	20, // 16: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
+	24, // 17: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
+	20, // 18: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
+	20, // 19: hoptrace.v1.Claim.flow:type_name -> hoptrace.v1.NetworkFlow
+	25, // 20: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
+	26, // 21: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
+	13, // 22: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
+	8,  // 23: hoptrace.v1.HopStatus.claims:type_name -> hoptrace.v1.ClaimStatus
+	27, // 24: hoptrace.v1.HopStatus.address_periods:type_name -> hoptrace.v1.AddressPeriod
+	4,  // 25: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
+	12, // 26: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
+	12, // 27: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
+	20, // 28: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
+	21, // 29: hoptrace.v1.EndedEpoch.receipt:type_name -> hoptrace.v1.SignedMessage
+	15, // 30: hoptrace.v1.CommittedGrants.samplers:type_name -> hoptrace.v1.CommittedSampler
+	3,  // 31: hoptrace.v1.CommittedSampler.selection:type_name -> hoptrace.v1.Sampler
+	23, // 32: hoptrace.v1.CommittedSampler.grants:type_name -> hoptrace.v1.Range
+	17, // 33: hoptrace.v1.UsageReceipt.usages:type_name -> hoptrace.v1.FinalUsage
+	23, // 34: hoptrace.v1.FinalUsage.used_ids:type_name -> hoptrace.v1.Range
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_agent_proto_init() }
@@ -2228,6 +2249,7 @@ func file_hoptrace_v1_agent_proto_init() {
 	if File_hoptrace_v1_agent_proto != nil {
 		return
 	}
+	file_hoptrace_v1_check_proto_init()
 	file_hoptrace_v1_record_proto_init()
 	file_hoptrace_v1_signed_proto_init()
 	file_hoptrace_v1_agent_proto_msgTypes[0].OneofWrappers = []any{}

@@ -2732,7 +2732,7 @@ var File_hoptrace_v1_api_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15hoptrace/v1/api.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\x1a\x19hoptrace/v1/verdict.proto\"\xbd\x04\n" +
+	"\x15hoptrace/v1/api.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17hoptrace/v1/check.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\x1a\x19hoptrace/v1/verdict.proto\"\xbd\x04\n" +
 	"\fTraceRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x10\n" +
 	"\x03nic\x18\x02 \x01(\tR\x03nic\x12%\n" +
@@ -2978,7 +2978,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\tCPUSupply\x12\x12\n" +
 	"\x0ecpu_sufficient\x10\x00\x12\x13\n" +
 	"\x0fcpu_constrained\x10\x01\x12\x0f\n" +
-	"\vcpu_starved\x10\x022\xee\x05\n" +
+	"\vcpu_starved\x10\x022\xc6\x06\n" +
 	"\fTraceService\x12P\n" +
 	"\vCreateTrace\x12\x1f.hoptrace.v1.CreateTraceRequest\x1a .hoptrace.v1.CreateTraceResponse\x12S\n" +
 	"\fCreateTraces\x12 .hoptrace.v1.CreateTracesRequest\x1a!.hoptrace.v1.CreateTracesResponse\x12G\n" +
@@ -2990,7 +2990,8 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\rWatchVerdicts\x12!.hoptrace.v1.WatchVerdictsRequest\x1a\".hoptrace.v1.WatchVerdictsResponse0\x01\x12P\n" +
 	"\vCancelTrace\x12\x1f.hoptrace.v1.CancelTraceRequest\x1a .hoptrace.v1.CancelTraceResponse\x12V\n" +
 	"\rListIncidents\x12!.hoptrace.v1.ListIncidentsRequest\x1a\".hoptrace.v1.ListIncidentsResponse\x12J\n" +
-	"\tGetStatus\x12\x1d.hoptrace.v1.GetStatusRequest\x1a\x1e.hoptrace.v1.GetStatusResponseB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"\tGetStatus\x12\x1d.hoptrace.v1.GetStatusRequest\x1a\x1e.hoptrace.v1.GetStatusResponse\x12V\n" +
+	"\rCheckSwitches\x12!.hoptrace.v1.CheckSwitchesRequest\x1a\".hoptrace.v1.CheckSwitchesResponseB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_api_proto_rawDescOnce sync.Once
@@ -3055,6 +3056,8 @@ var file_hoptrace_v1_api_proto_goTypes = []any{
 	(*Progress)(nil),              // 45: hoptrace.v1.Progress
 	(*UnreachableSwitch)(nil),     // 46: hoptrace.v1.UnreachableSwitch
 	(*LossSite)(nil),              // 47: hoptrace.v1.LossSite
+	(*CheckSwitchesRequest)(nil),  // 48: hoptrace.v1.CheckSwitchesRequest
+	(*CheckSwitchesResponse)(nil), // 49: hoptrace.v1.CheckSwitchesResponse
 }
 var file_hoptrace_v1_api_proto_depIdxs = []int32{
 	35, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
@@ -3120,17 +3123,19 @@ var file_hoptrace_v1_api_proto_depIdxs = []int32{
 	23, // 60: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
 	25, // 61: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
 	29, // 62: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
-	10, // 63: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
-	12, // 64: hoptrace.v1.TraceService.CreateTraces:output_type -> hoptrace.v1.CreateTracesResponse
-	18, // 65: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
-	20, // 66: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
-	22, // 67: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
-	16, // 68: hoptrace.v1.TraceService.WatchVerdicts:output_type -> hoptrace.v1.WatchVerdictsResponse
-	24, // 69: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
-	26, // 70: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
-	30, // 71: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
-	63, // [63:72] is the sub-list for method output_type
-	54, // [54:63] is the sub-list for method input_type
+	48, // 63: hoptrace.v1.TraceService.CheckSwitches:input_type -> hoptrace.v1.CheckSwitchesRequest
+	10, // 64: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
+	12, // 65: hoptrace.v1.TraceService.CreateTraces:output_type -> hoptrace.v1.CreateTracesResponse
+	18, // 66: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
+	20, // 67: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
+	22, // 68: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
+	16, // 69: hoptrace.v1.TraceService.WatchVerdicts:output_type -> hoptrace.v1.WatchVerdictsResponse
+	24, // 70: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
+	26, // 71: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
+	30, // 72: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
+	49, // 73: hoptrace.v1.TraceService.CheckSwitches:output_type -> hoptrace.v1.CheckSwitchesResponse
+	64, // [64:74] is the sub-list for method output_type
+	54, // [54:64] is the sub-list for method input_type
 	54, // [54:54] is the sub-list for extension type_name
 	54, // [54:54] is the sub-list for extension extendee
 	0,  // [0:54] is the sub-list for field type_name
@@ -3141,6 +3146,7 @@ func file_hoptrace_v1_api_proto_init() {
 	if File_hoptrace_v1_api_proto != nil {
 		return
 	}
+	file_hoptrace_v1_check_proto_init()
 	file_hoptrace_v1_collector_proto_init()
 	file_hoptrace_v1_evidence_proto_init()
 	file_hoptrace_v1_record_proto_init()

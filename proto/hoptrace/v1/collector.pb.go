@@ -991,7 +991,7 @@ var File_hoptrace_v1_collector_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\n" +
-	"\x1bhoptrace/v1/collector.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\x1a\x18hoptrace/v1/signed.proto\x1a\x19hoptrace/v1/verdict.proto\"&\n" +
+	"\x1bhoptrace/v1/collector.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17hoptrace/v1/check.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\x1a\x18hoptrace/v1/signed.proto\x1a\x19hoptrace/v1/verdict.proto\"&\n" +
 	"\x12GetProgressRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\"H\n" +
 	"\x13GetProgressResponse\x121\n" +
@@ -1085,9 +1085,10 @@ const file_hoptrace_v1_collector_proto_rawDesc = "" +
 	"\x11phase_unspecified\x10\x00\x12\x0f\n" +
 	"\varming_hops\x10\x01\x12\x13\n" +
 	"\x0fmarking_packets\x10\x02\x12\x12\n" +
-	"\x0eawaiting_proof\x10\x032d\n" +
+	"\x0eawaiting_proof\x10\x032\xbf\x01\n" +
 	"\x10CollectorService\x12P\n" +
-	"\vGetProgress\x12\x1f.hoptrace.v1.GetProgressRequest\x1a .hoptrace.v1.GetProgressResponseB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"\vGetProgress\x12\x1f.hoptrace.v1.GetProgressRequest\x1a .hoptrace.v1.GetProgressResponse\x12Y\n" +
+	"\x0eDescribeAgents\x12\".hoptrace.v1.DescribeAgentsRequest\x1a#.hoptrace.v1.DescribeAgentsResponseB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_collector_proto_rawDescOnce sync.Once
@@ -1104,31 +1105,33 @@ func file_hoptrace_v1_collector_proto_rawDescGZIP() []byte {
 var file_hoptrace_v1_collector_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_hoptrace_v1_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_hoptrace_v1_collector_proto_goTypes = []any{
-	(Phase)(0),                    // 0: hoptrace.v1.Phase
-	(*GetProgressRequest)(nil),    // 1: hoptrace.v1.GetProgressRequest
-	(*GetProgressResponse)(nil),   // 2: hoptrace.v1.GetProgressResponse
-	(*Progress)(nil),              // 3: hoptrace.v1.Progress
-	(*UnreachableSwitch)(nil),     // 4: hoptrace.v1.UnreachableSwitch
-	(*TracePlan)(nil),             // 5: hoptrace.v1.TracePlan
-	(*FailoverGroup)(nil),         // 6: hoptrace.v1.FailoverGroup
-	(*TraceState)(nil),            // 7: hoptrace.v1.TraceState
-	(*StoredRecords)(nil),         // 8: hoptrace.v1.StoredRecords
-	(*LateRecords)(nil),           // 9: hoptrace.v1.LateRecords
-	(*TraceUpdate)(nil),           // 10: hoptrace.v1.TraceUpdate
-	(*DirectionResult)(nil),       // 11: hoptrace.v1.DirectionResult
-	(*Uncertainty)(nil),           // 12: hoptrace.v1.Uncertainty
-	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
-	(*Origin)(nil),                // 15: hoptrace.v1.Origin
-	(*Destination)(nil),           // 16: hoptrace.v1.Destination
-	(*Grant)(nil),                 // 17: hoptrace.v1.Grant
-	(EndCause)(0),                 // 18: hoptrace.v1.EndCause
-	(*Interval)(nil),              // 19: hoptrace.v1.Interval
-	(*Range)(nil),                 // 20: hoptrace.v1.Range
-	(*RecordBatch)(nil),           // 21: hoptrace.v1.RecordBatch
-	(*Verdict)(nil),               // 22: hoptrace.v1.Verdict
-	(*Evidence)(nil),              // 23: hoptrace.v1.Evidence
-	(*SignedMessage)(nil),         // 24: hoptrace.v1.SignedMessage
+	(Phase)(0),                     // 0: hoptrace.v1.Phase
+	(*GetProgressRequest)(nil),     // 1: hoptrace.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),    // 2: hoptrace.v1.GetProgressResponse
+	(*Progress)(nil),               // 3: hoptrace.v1.Progress
+	(*UnreachableSwitch)(nil),      // 4: hoptrace.v1.UnreachableSwitch
+	(*TracePlan)(nil),              // 5: hoptrace.v1.TracePlan
+	(*FailoverGroup)(nil),          // 6: hoptrace.v1.FailoverGroup
+	(*TraceState)(nil),             // 7: hoptrace.v1.TraceState
+	(*StoredRecords)(nil),          // 8: hoptrace.v1.StoredRecords
+	(*LateRecords)(nil),            // 9: hoptrace.v1.LateRecords
+	(*TraceUpdate)(nil),            // 10: hoptrace.v1.TraceUpdate
+	(*DirectionResult)(nil),        // 11: hoptrace.v1.DirectionResult
+	(*Uncertainty)(nil),            // 12: hoptrace.v1.Uncertainty
+	(*durationpb.Duration)(nil),    // 13: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 14: google.protobuf.Timestamp
+	(*Origin)(nil),                 // 15: hoptrace.v1.Origin
+	(*Destination)(nil),            // 16: hoptrace.v1.Destination
+	(*Grant)(nil),                  // 17: hoptrace.v1.Grant
+	(EndCause)(0),                  // 18: hoptrace.v1.EndCause
+	(*Interval)(nil),               // 19: hoptrace.v1.Interval
+	(*Range)(nil),                  // 20: hoptrace.v1.Range
+	(*RecordBatch)(nil),            // 21: hoptrace.v1.RecordBatch
+	(*Verdict)(nil),                // 22: hoptrace.v1.Verdict
+	(*Evidence)(nil),               // 23: hoptrace.v1.Evidence
+	(*SignedMessage)(nil),          // 24: hoptrace.v1.SignedMessage
+	(*DescribeAgentsRequest)(nil),  // 25: hoptrace.v1.DescribeAgentsRequest
+	(*DescribeAgentsResponse)(nil), // 26: hoptrace.v1.DescribeAgentsResponse
 }
 var file_hoptrace_v1_collector_proto_depIdxs = []int32{
 	3,  // 0: hoptrace.v1.GetProgressResponse.progress:type_name -> hoptrace.v1.Progress
@@ -1161,9 +1164,11 @@ var file_hoptrace_v1_collector_proto_depIdxs = []int32{
 	9,  // 27: hoptrace.v1.TraceUpdate.late_records:type_name -> hoptrace.v1.LateRecords
 	24, // 28: hoptrace.v1.TraceUpdate.receipts:type_name -> hoptrace.v1.SignedMessage
 	1,  // 29: hoptrace.v1.CollectorService.GetProgress:input_type -> hoptrace.v1.GetProgressRequest
-	2,  // 30: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
-	30, // [30:31] is the sub-list for method output_type
-	29, // [29:30] is the sub-list for method input_type
+	25, // 30: hoptrace.v1.CollectorService.DescribeAgents:input_type -> hoptrace.v1.DescribeAgentsRequest
+	2,  // 31: hoptrace.v1.CollectorService.GetProgress:output_type -> hoptrace.v1.GetProgressResponse
+	26, // 32: hoptrace.v1.CollectorService.DescribeAgents:output_type -> hoptrace.v1.DescribeAgentsResponse
+	31, // [31:33] is the sub-list for method output_type
+	29, // [29:31] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
 	29, // [29:29] is the sub-list for extension extendee
 	0,  // [0:29] is the sub-list for field type_name
@@ -1174,6 +1179,7 @@ func file_hoptrace_v1_collector_proto_init() {
 	if File_hoptrace_v1_collector_proto != nil {
 		return
 	}
+	file_hoptrace_v1_check_proto_init()
 	file_hoptrace_v1_evidence_proto_init()
 	file_hoptrace_v1_record_proto_init()
 	file_hoptrace_v1_signed_proto_init()

@@ -47,6 +47,8 @@ type Config struct {
 	FingerprintCount uint32
 	// ReportsUpcalls enables the event Upcalled.
 	ReportsUpcalls bool
+	// FollowsUnknownSources gives a slot to a packet with the 16-byte mark from an address that is no peer.
+	FollowsUnknownSources bool
 }
 
 // Role is the purpose of an interface.
@@ -81,10 +83,11 @@ var filterPriorities = []uint16{8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20
 
 // Hooks is the loaded programs of one network namespace. Unless a method says otherwise, it is safe for concurrent use.
 type Hooks struct {
-	socketMarkMask  uint32
-	namespaceCookie uint64
-	kernel          *kernelLayout
-	tables          tables
+	socketMarkMask        uint32
+	namespaceCookie       uint64
+	followsUnknownSources bool
+	kernel                *kernelLayout
+	tables                tables
 	// programs are those of each role.
 	programs map[Role]map[bpf.Direction]*ebpf.Program
 	// probeFilter discards probes while no agent runs.
@@ -110,7 +113,7 @@ type Hooks struct {
 
 // Load loads the programs for the calling thread's network namespace. It attaches none.
 func Load(config Config) (*Hooks, error) {
-	h := &Hooks{socketMarkMask: config.SocketMarkMask, scopes: scopeTable{userCounts: map[scopeKey]int{}}, peers: peerTable{paths: map[netip.Addr]peer{}}}
+	h := &Hooks{socketMarkMask: config.SocketMarkMask, followsUnknownSources: config.FollowsUnknownSources, scopes: scopeTable{userCounts: map[scopeKey]int{}}, peers: peerTable{paths: map[netip.Addr]peer{}}}
 	if err := h.load(config); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
@@ -119,7 +122,7 @@ func Load(config Config) (*Hooks, error) {
 
 func (h *Hooks) load(config Config) (err error) {
 	if h.kernel, err = loadKernelLayout(); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ErrUnsupportedKernel, err)
 	}
 	if h.namespaceCookie, err = readNamespaceCookie(); err != nil {
 		return fmt.Errorf("read the cookie of the network namespace: %w", err)

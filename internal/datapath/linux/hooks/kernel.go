@@ -3,12 +3,16 @@ package hooks
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/cilium/ebpf/btf"
 	"golang.org/x/sys/unix"
 )
+
+// ErrUnsupportedKernel is returned by Load for a kernel that lacks what the programs need.
+var ErrUnsupportedKernel = errors.New("this kernel is not supported")
 
 // kernelLayout is what the programs need to know of the running kernel's types.
 type kernelLayout struct {
@@ -150,6 +154,11 @@ func (h *Hooks) GetReasonName(reason uint32) string {
 		return fmt.Sprintf("%s_%d", h.kernel.subsystemNames[subsystem], uint16(reason))
 	}
 	return h.kernel.reasonNames[reason]
+}
+
+// HasSwitchDropReasons reports whether the kernel gives the reasons of Open vSwitch.
+func (h *Hooks) HasSwitchDropReasons() bool {
+	return slices.Contains(slices.Collect(maps.Values(h.kernel.subsystemNames)), "OPENVSWITCH")
 }
 
 func readNamespaceCookie() (uint64, error) {

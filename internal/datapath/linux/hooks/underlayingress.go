@@ -59,7 +59,9 @@ func (a assembler) followArrival(event bpf.Memory) {
 				a.reportEvent(event, Unfollowed)
 				a.Return(bpf.Discard)
 			})
-			bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), unfollowed)
+			if !a.followsUnknownSources {
+				bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), unfollowed)
+			}
 			a.openSlot(event, a.findFreeSlot(event, unfollowed))
 			a.startFlowCounter(event)
 			a.countFlow(event)

@@ -56,6 +56,9 @@ const (
 	TraceServiceListIncidentsProcedure = "/hoptrace.v1.TraceService/ListIncidents"
 	// TraceServiceGetStatusProcedure is the fully-qualified name of the TraceService's GetStatus RPC.
 	TraceServiceGetStatusProcedure = "/hoptrace.v1.TraceService/GetStatus"
+	// TraceServiceCheckSwitchesProcedure is the fully-qualified name of the TraceService's
+	// CheckSwitches RPC.
+	TraceServiceCheckSwitchesProcedure = "/hoptrace.v1.TraceService/CheckSwitches"
 )
 
 // TraceServiceClient is a client for the hoptrace.v1.TraceService service.
@@ -76,6 +79,8 @@ type TraceServiceClient interface {
 	// ListIncidents groups recent verdicts by the loss site that they name.
 	ListIncidents(context.Context, *connect.Request[v1.ListIncidentsRequest]) (*connect.Response[v1.ListIncidentsResponse], error)
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
+	// CheckSwitches says which switches can be traced, and for the others why not and what to change.
+	CheckSwitches(context.Context, *connect.Request[v1.CheckSwitchesRequest]) (*connect.Response[v1.CheckSwitchesResponse], error)
 }
 
 // NewTraceServiceClient constructs a client for the hoptrace.v1.TraceService service. By default,
@@ -143,6 +148,12 @@ func NewTraceServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(traceServiceMethods.ByName("GetStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		checkSwitches: connect.NewClient[v1.CheckSwitchesRequest, v1.CheckSwitchesResponse](
+			httpClient,
+			baseURL+TraceServiceCheckSwitchesProcedure,
+			connect.WithSchema(traceServiceMethods.ByName("CheckSwitches")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -157,6 +168,7 @@ type traceServiceClient struct {
 	cancelTrace   *connect.Client[v1.CancelTraceRequest, v1.CancelTraceResponse]
 	listIncidents *connect.Client[v1.ListIncidentsRequest, v1.ListIncidentsResponse]
 	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	checkSwitches *connect.Client[v1.CheckSwitchesRequest, v1.CheckSwitchesResponse]
 }
 
 // CreateTrace calls hoptrace.v1.TraceService.CreateTrace.
@@ -204,6 +216,11 @@ func (c *traceServiceClient) GetStatus(ctx context.Context, req *connect.Request
 	return c.getStatus.CallUnary(ctx, req)
 }
 
+// CheckSwitches calls hoptrace.v1.TraceService.CheckSwitches.
+func (c *traceServiceClient) CheckSwitches(ctx context.Context, req *connect.Request[v1.CheckSwitchesRequest]) (*connect.Response[v1.CheckSwitchesResponse], error) {
+	return c.checkSwitches.CallUnary(ctx, req)
+}
+
 // TraceServiceHandler is an implementation of the hoptrace.v1.TraceService service.
 type TraceServiceHandler interface {
 	// CreateTrace returns after the trace is durable.
@@ -222,6 +239,8 @@ type TraceServiceHandler interface {
 	// ListIncidents groups recent verdicts by the loss site that they name.
 	ListIncidents(context.Context, *connect.Request[v1.ListIncidentsRequest]) (*connect.Response[v1.ListIncidentsResponse], error)
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
+	// CheckSwitches says which switches can be traced, and for the others why not and what to change.
+	CheckSwitches(context.Context, *connect.Request[v1.CheckSwitchesRequest]) (*connect.Response[v1.CheckSwitchesResponse], error)
 }
 
 // NewTraceServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -285,6 +304,12 @@ func NewTraceServiceHandler(svc TraceServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(traceServiceMethods.ByName("GetStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	traceServiceCheckSwitchesHandler := connect.NewUnaryHandler(
+		TraceServiceCheckSwitchesProcedure,
+		svc.CheckSwitches,
+		connect.WithSchema(traceServiceMethods.ByName("CheckSwitches")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/hoptrace.v1.TraceService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case TraceServiceCreateTraceProcedure:
@@ -305,6 +330,8 @@ func NewTraceServiceHandler(svc TraceServiceHandler, opts ...connect.HandlerOpti
 			traceServiceListIncidentsHandler.ServeHTTP(w, r)
 		case TraceServiceGetStatusProcedure:
 			traceServiceGetStatusHandler.ServeHTTP(w, r)
+		case TraceServiceCheckSwitchesProcedure:
+			traceServiceCheckSwitchesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -348,4 +375,8 @@ func (UnimplementedTraceServiceHandler) ListIncidents(context.Context, *connect.
 
 func (UnimplementedTraceServiceHandler) GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.TraceService.GetStatus is not implemented"))
+}
+
+func (UnimplementedTraceServiceHandler) CheckSwitches(context.Context, *connect.Request[v1.CheckSwitchesRequest]) (*connect.Response[v1.CheckSwitchesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.TraceService.CheckSwitches is not implemented"))
 }

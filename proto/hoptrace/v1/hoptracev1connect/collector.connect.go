@@ -36,12 +36,17 @@ const (
 	// CollectorServiceGetProgressProcedure is the fully-qualified name of the CollectorService's
 	// GetProgress RPC.
 	CollectorServiceGetProgressProcedure = "/hoptrace.v1.CollectorService/GetProgress"
+	// CollectorServiceDescribeAgentsProcedure is the fully-qualified name of the CollectorService's
+	// DescribeAgents RPC.
+	CollectorServiceDescribeAgentsProcedure = "/hoptrace.v1.CollectorService/DescribeAgents"
 )
 
 // CollectorServiceClient is a client for the hoptrace.v1.CollectorService service.
 type CollectorServiceClient interface {
 	// GetProgress returns the provisional result of a trace that this collector drives, or NOT_FOUND.
 	GetProgress(context.Context, *connect.Request[v1.GetProgressRequest]) (*connect.Response[v1.GetProgressResponse], error)
+	// DescribeAgents connects to each agent once. It fails if the collector lacks the means to try.
+	DescribeAgents(context.Context, *connect.Request[v1.DescribeAgentsRequest]) (*connect.Response[v1.DescribeAgentsResponse], error)
 }
 
 // NewCollectorServiceClient constructs a client for the hoptrace.v1.CollectorService service. By
@@ -61,12 +66,19 @@ func NewCollectorServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(collectorServiceMethods.ByName("GetProgress")),
 			connect.WithClientOptions(opts...),
 		),
+		describeAgents: connect.NewClient[v1.DescribeAgentsRequest, v1.DescribeAgentsResponse](
+			httpClient,
+			baseURL+CollectorServiceDescribeAgentsProcedure,
+			connect.WithSchema(collectorServiceMethods.ByName("DescribeAgents")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // collectorServiceClient implements CollectorServiceClient.
 type collectorServiceClient struct {
-	getProgress *connect.Client[v1.GetProgressRequest, v1.GetProgressResponse]
+	getProgress    *connect.Client[v1.GetProgressRequest, v1.GetProgressResponse]
+	describeAgents *connect.Client[v1.DescribeAgentsRequest, v1.DescribeAgentsResponse]
 }
 
 // GetProgress calls hoptrace.v1.CollectorService.GetProgress.
@@ -74,10 +86,17 @@ func (c *collectorServiceClient) GetProgress(ctx context.Context, req *connect.R
 	return c.getProgress.CallUnary(ctx, req)
 }
 
+// DescribeAgents calls hoptrace.v1.CollectorService.DescribeAgents.
+func (c *collectorServiceClient) DescribeAgents(ctx context.Context, req *connect.Request[v1.DescribeAgentsRequest]) (*connect.Response[v1.DescribeAgentsResponse], error) {
+	return c.describeAgents.CallUnary(ctx, req)
+}
+
 // CollectorServiceHandler is an implementation of the hoptrace.v1.CollectorService service.
 type CollectorServiceHandler interface {
 	// GetProgress returns the provisional result of a trace that this collector drives, or NOT_FOUND.
 	GetProgress(context.Context, *connect.Request[v1.GetProgressRequest]) (*connect.Response[v1.GetProgressResponse], error)
+	// DescribeAgents connects to each agent once. It fails if the collector lacks the means to try.
+	DescribeAgents(context.Context, *connect.Request[v1.DescribeAgentsRequest]) (*connect.Response[v1.DescribeAgentsResponse], error)
 }
 
 // NewCollectorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -93,10 +112,18 @@ func NewCollectorServiceHandler(svc CollectorServiceHandler, opts ...connect.Han
 		connect.WithSchema(collectorServiceMethods.ByName("GetProgress")),
 		connect.WithHandlerOptions(opts...),
 	)
+	collectorServiceDescribeAgentsHandler := connect.NewUnaryHandler(
+		CollectorServiceDescribeAgentsProcedure,
+		svc.DescribeAgents,
+		connect.WithSchema(collectorServiceMethods.ByName("DescribeAgents")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/hoptrace.v1.CollectorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case CollectorServiceGetProgressProcedure:
 			collectorServiceGetProgressHandler.ServeHTTP(w, r)
+		case CollectorServiceDescribeAgentsProcedure:
+			collectorServiceDescribeAgentsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -108,4 +135,8 @@ type UnimplementedCollectorServiceHandler struct{}
 
 func (UnimplementedCollectorServiceHandler) GetProgress(context.Context, *connect.Request[v1.GetProgressRequest]) (*connect.Response[v1.GetProgressResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.CollectorService.GetProgress is not implemented"))
+}
+
+func (UnimplementedCollectorServiceHandler) DescribeAgents(context.Context, *connect.Request[v1.DescribeAgentsRequest]) (*connect.Response[v1.DescribeAgentsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.CollectorService.DescribeAgents is not implemented"))
 }
