@@ -18,7 +18,7 @@ func (t *Tracer) checkAddresses() {
 		return
 	}
 	for _, silent := range t.sessions {
-		if silent.state != pb.ArmState_unreachable {
+		if !t.mayBeDown(silent) {
 			continue
 		}
 		for _, group := range t.plan.GetFailoverGroups() {
@@ -27,6 +27,21 @@ func (t *Tracer) checkAddresses() {
 			}
 		}
 	}
+}
+
+// mayBeDown reports whether s is unreachable, or has not given its first answer as promptly as a switch that runs. Only the marks
+// after the first echo can prove a loss, so the check does not wait for timing.answerTimeout.
+func (t *Tracer) mayBeDown(s *session) bool {
+	if s.status != nil || s.state == pb.ArmState_unreachable {
+		return s.state == pb.ArmState_unreachable
+	}
+	if t.config.GetOutage != nil {
+		if duration, _ := t.config.GetOutage(s.switchID); duration > 0 {
+			return true
+		}
+	}
+	t.wakeAt(s.stateTime + timing.hintTimeout)
+	return t.now >= s.stateTime+timing.hintTimeout
 }
 
 func (t *Tracer) checkGroupAddresses(group *pb.FailoverGroup, silentID string) {
