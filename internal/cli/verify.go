@@ -116,9 +116,6 @@ func readExport(input io.Reader) (*pb.Trace, error) {
 	}
 }
 
-// minFixedExportFormatVersion is the first format of evidence whose ID and wording no later release changes.
-const minFixedExportFormatVersion = 4
-
 // checkExport checks that the evidence, which is well formed, belongs to the request.
 func checkExport(trace *pb.Trace) error {
 	request, evidence := trace.GetRequest(), trace.GetEvidence()
@@ -129,7 +126,7 @@ func checkExport(trace *pb.Trace) error {
 		return errors.New("the evidence has no end_cause, so it is provisional")
 	case evidence.GetTag() != trace.GetTag():
 		return fmt.Errorf("the evidence has tag %d, but the trace has tag %d", evidence.GetTag(), trace.GetTag())
-	case namedTag != mark.Tag(trace.GetTag()) && (isID || evidence.GetFormatVersion() >= minFixedExportFormatVersion):
+	case namedTag != mark.Tag(trace.GetTag()) && (isID || fact.StableExports.AppliesTo(evidence.GetFormatVersion())):
 		return fmt.Errorf("id is %q, but tag %d is that of trace %s", trace.GetId(), trace.GetTag(), traceid.Format(mark.Tag(trace.GetTag())))
 	case explain.FormatFilter(origin.GetFilter()) != explain.FormatFilter(request.GetFilter()):
 		return fmt.Errorf("the evidence has the filter %q, but the request has %q", explain.FormatFilter(origin.GetFilter()), explain.FormatFilter(request.GetFilter()))
@@ -148,7 +145,7 @@ func checkExport(trace *pb.Trace) error {
 // checkWording compares the exported texts with those that this program derives. trace.Wording must be nil; stored is its exported value.
 func checkWording(trace *pb.Trace, stored *pb.Wording) error {
 	switch {
-	case trace.GetEvidence().GetFormatVersion() < minFixedExportFormatVersion:
+	case !fact.StableExports.AppliesTo(trace.GetEvidence().GetFormatVersion()):
 		// An earlier release may have worded the export. The command prints its own wording.
 	case trace.GetSummary() != "" && trace.GetSummary() != explain.FormatSummary(trace):
 		return fmt.Errorf("summary is %q, but this version words the verdict as %q", trace.GetSummary(), explain.FormatSummary(trace))

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -17,7 +18,7 @@ import (
 func findRefusedPacket(analysis *proof.Analysis, group *proof.Group) *pb.RefusedPacket {
 	drop := group.Site.Drop
 	hasRule := drop.GetRuleId()+drop.GetRuleGroup()+drop.GetRuleText()+drop.GetRuleName()+drop.GetAllowGroups() != "" || drop.GetIsDefaultDeny()
-	if !analysis.UsesFormat4Rules() || !hasRule || !startsAtOrigin(analysis, group) {
+	if !analysis.Applies(fact.DetailedResults) || !hasRule || !startsAtOrigin(analysis, group) {
 		return nil
 	}
 	for _, step := range group.Steps {
@@ -34,7 +35,7 @@ func findRefusedPacket(analysis *proof.Analysis, group *proof.Group) *pb.Refused
 
 // keepsDestinationAddresses returns DirectionResult.keeps_destination_addresses.
 func keepsDestinationAddresses(analysis *proof.Analysis, sample *proof.Sample) bool {
-	if !analysis.UsesFormat4Rules() || sample.Direction != pb.Direction_forward {
+	if !analysis.Applies(fact.DetailedResults) || sample.Direction != pb.Direction_forward {
 		return false
 	}
 	prefix, err := netip.ParsePrefix(sample.Origins[0].GetSelector().GetDestinationAddress())

@@ -36,7 +36,7 @@ func Build(analysis *proof.Analysis) *pb.Verdict {
 	result := &pb.Verdict{
 		EndCause: evidence.GetEndCause(), Probe: evidence.GetProbe(), TransitBound: durationpb.New(time.Duration(evidence.GetTransitBound())),
 	}
-	if analysis.UsesFormat5Rules() {
+	if analysis.Applies(fact.QualifiedResults) {
 		result.FormatVersion = evidence.GetFormatVersion()
 	}
 	for index := range analysis.Samples {
@@ -132,13 +132,13 @@ func buildDirection(analysis *proof.Analysis, sample *proof.Sample) *pb.Directio
 		addPacketGroup(result, &pb.PacketGroup{Fate: group.State, NodeIndexes: nodeIndexes, CauseIndex: uint32(causeIndex), MayBeUnused: isUnusedDiscovery(analysis, group)}, group.PacketIDs)
 	}
 	decideOutcome(analysis, result, sample)
-	if analysis.UsesFormat5Rules() {
+	if analysis.Applies(fact.QualifiedResults) {
 		describeCapabilities(result, sample)
 	}
-	result.IsFromOutside = analysis.UsesFormat4Rules() && sample.Direction == pb.Direction_forward &&
+	result.IsFromOutside = analysis.Applies(fact.DetailedResults) && sample.Direction == pb.Direction_forward &&
 		slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return origin.GetPort() == agent.ExternalPortName })
 	result.KeepsDestinationAddresses = keepsDestinationAddresses(analysis, sample)
-	if !analysis.IsReleasedFormat() {
+	if analysis.Applies(fact.SampleDescribed) {
 		describeSample(analysis, result, sample)
 	}
 	return result
@@ -146,7 +146,7 @@ func buildDirection(analysis *proof.Analysis, sample *proof.Sample) *pb.Directio
 
 // isUnusedDiscovery reports whether group has left the sample and is IDs that may never have been used, which marked_count leaves out.
 func isUnusedDiscovery(analysis *proof.Analysis, group *proof.Group) bool {
-	return analysis.UsesFormat4Rules() && group.State == pb.Fate_discovery && group.MayBeUnused
+	return analysis.Applies(fact.DetailedResults) && group.State == pb.Fate_discovery && group.MayBeUnused
 }
 
 func decideOutcome(analysis *proof.Analysis, result *pb.DirectionResult, sample *proof.Sample) {
@@ -200,7 +200,7 @@ func addLossSite(analysis *proof.Analysis, result *pb.DirectionResult, group *pr
 	if site.PreviousSwitchId != group.Site.PreviousSwitchID {
 		site.PreviousSwitchId = ""
 	}
-	if group.IsOnLink() && analysis.UsesFormat4Rules() {
+	if group.IsOnLink() && analysis.Applies(fact.DetailedResults) {
 		site.ArrivalTimeout = durationpb.New(time.Duration(analysis.Evidence.GetTransitBound()) + proof.LateArrivalMargin)
 	}
 	if site.RefusedPacket == nil {
@@ -225,20 +225,20 @@ func hasReceiverNICDropped(analysis *proof.Analysis, group *proof.Group) bool {
 			periods = []*pb.Interval{{Start: watermark.GetLastReceiveDropTime(), End: watermark.GetLastReceiveDropTime()}}
 		}
 		return slices.ContainsFunc(periods, func(period *pb.Interval) bool {
-			return !receiving.NewTime(period.GetEnd()).Precedes(markTime) && (!analysis.UsesFormat4Rules() || !reportTime.Precedes(receiving.NewTime(period.GetStart())))
+			return !receiving.NewTime(period.GetEnd()).Precedes(markTime) && (!analysis.Applies(fact.DetailedResults) || !reportTime.Precedes(receiving.NewTime(period.GetStart())))
 		})
 	})
 }
 
 func addUncertainty(analysis *proof.Analysis, result *pb.DirectionResult, group *proof.Group) *pb.Uncertainty {
 	missing := group.Missing
-	if analysis.UsesFormat4Rules() && missing.State == fact.Pending && group.Steps != nil {
+	if analysis.Applies(fact.DetailedResults) && missing.State == fact.Pending && group.Steps != nil {
 		// The report on the first packet of the group has been due for that much longer.
 		missing.DueTime -= group.Steps[len(group.Steps)-1].GetTimeSpan()
 	}
 	added := describeMissing(analysis, missing)
 	added.LastSeenSwitchId = group.GetLastSeenSwitchID()
-	if analysis.UsesFormat4Rules() && group.AwaitsOtherReceivers() && added.GetSwitchId() != "" && added.GetSwitchId() != group.Site.SwitchID &&
+	if analysis.Applies(fact.DetailedResults) && group.AwaitsOtherReceivers() && added.GetSwitchId() != "" && added.GetSwitchId() != group.Site.SwitchID &&
 		(added.GetReason() == pb.InconclusiveReason_hop_not_armed ||
 			analysis.GetHop(added.GetSwitchId()).GetFailoverGroupMask()&analysis.GetHop(group.Site.SwitchID).GetFailoverGroupMask() != 0) {
 		added.AddressedSwitchId = group.Site.SwitchID
@@ -288,7 +288,7 @@ func describeMissing(analysis *proof.Analysis, missing proof.Missing) *pb.Uncert
 		}
 		uncertainty.UnreachableDuration = durationpb.New(time.Duration(cause.Duration))
 	case fact.Overflowed:
-		if analysis.UsesFormat5Rules() {
+		if analysis.Applies(fact.QualifiedResults) {
 			uncertainty.Detail = cmp.Or(cause.Detail, proof.DescribeGap(cause))
 		}
 	case fact.CountedLoss:

@@ -11,7 +11,7 @@ import (
 )
 
 // The file has verdicts that the simulation of release 0.2.0 gave: the smallest for each combination of outcome, reason,
-// missing premise and coverage. It must never be generated again. A failure means that a rule lacks UsesFormat4Rules.
+// missing premise and coverage. It must never be generated again. A failure means that a new rule lacks its entry in fact.Rule.
 func TestFormat3VerdictsVerify(t *testing.T) {
 	file, err := os.Open("testdata/evidence-3.binpb.gz")
 	testrequire.NoError(t, err)

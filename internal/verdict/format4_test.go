@@ -11,7 +11,7 @@ import (
 )
 
 // The file has verdicts that the simulation of release 0.3.0 gave, with its wording. It must never be generated again.
-// A failure means that a rule lacks UsesFormat5Rules.
+// A failure means that a new rule lacks its entry in fact.Rule.
 func TestFormat4VerdictsVerifyAndKeepTheirWording(t *testing.T) {
 	file, err := os.Open("testdata/evidence-4.binpb.gz")
 	testrequire.NoError(t, err)

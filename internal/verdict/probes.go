@@ -8,7 +8,7 @@ import (
 
 // findProbeObstacle returns the unreachable hop for which the collector has held back the rest of the probes, or nil.
 func findProbeObstacle(analysis *proof.Analysis) *pb.Uncertainty {
-	if !analysis.UsesFormat4Rules() || !analysis.Evidence.GetProbe() {
+	if !analysis.Applies(fact.ProbeObstacles) || !analysis.Evidence.GetProbe() {
 		return nil
 	}
 	for _, event := range analysis.Evidence.GetEvents() {

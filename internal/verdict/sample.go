@@ -25,13 +25,13 @@ func describeSample(analysis *proof.Analysis, result *pb.DirectionResult, sample
 	}
 	result.CoversOnlyMarkedConnections = analysis.OmitsUnmarkedConnections(sample)
 	isPartialLoss := result.GetLostCount() > 0 && result.GetDeliveredCount() > 0 && !analysis.Evidence.GetProbe()
-	result.IsLossRateUnknown = analysis.UsesFormat5Rules() && isPartialLoss && result.GetFlowCounts().GetCoverage() != pb.CountCoverage_counts_complete
+	result.IsLossRateUnknown = analysis.Applies(fact.QualifiedResults) && isPartialLoss && result.GetFlowCounts().GetCoverage() != pb.CountCoverage_counts_complete
 	addInterruptions(analysis, result, sample, analysis.FindLongestInterval(sample))
 	addSilentProbeOrigins(analysis, result, sample)
 	if restart := sample.Restart; restart != nil {
 		result.SampleRestart = &pb.Interruption{Reason: restart.Reason, SwitchId: restart.SwitchID, Period: newPeriod(analysis, restart.Interval)}
 	}
-	if addTimeline(analysis, result); analysis.UsesFormat4Rules() {
+	if addTimeline(analysis, result); analysis.Applies(fact.DetailedResults) {
 		separateLatePackets(analysis, result)
 	}
 }
@@ -125,7 +125,7 @@ func addInterruptions(analysis *proof.Analysis, result *pb.DirectionResult, samp
 	}
 	for index := range sample.Groups {
 		// The counts omit later fragments, so they do not show that a replaced packet was delivered whole.
-		if group := &sample.Groups[index]; analysis.UsesFormat4Rules() && analysis.IsReplaced(group) && group.IsOnLink() && group.Missing.HasCause(fact.Restarted) {
+		if group := &sample.Groups[index]; analysis.Applies(fact.DetailedResults) && analysis.IsReplaced(group) && group.IsOnLink() && group.Missing.HasCause(fact.Restarted) {
 			middleRestarts = slices.AppendSeq(middleRestarts, analysis.GetHop(group.Missing.SwitchID).ListFacts(fact.Restarted))
 		}
 	}
@@ -146,7 +146,7 @@ func addInterruptions(analysis *proof.Analysis, result *pb.DirectionResult, samp
 
 // addSilentProbeOrigins lists the gateways that stopped answering while others sent the probes. Their paths went untested.
 func addSilentProbeOrigins(analysis *proof.Analysis, result *pb.DirectionResult, sample *proof.Sample) {
-	if !analysis.UsesFormat5Rules() || !analysis.Evidence.GetProbe() || result.GetDeliveredCount() == 0 {
+	if !analysis.Applies(fact.QualifiedResults) || !analysis.Evidence.GetProbe() || result.GetDeliveredCount() == 0 {
 		return
 	}
 	for _, origin := range sample.Origins {

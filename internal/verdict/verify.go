@@ -23,8 +23,8 @@ var (
 
 // Verify returns nil if evidence gives exactly claimed, by the rules of its format.
 func Verify(claimed *pb.Verdict, evidence *pb.Evidence) error {
-	if version := evidence.GetFormatVersion(); version < fact.MinExactFormatVersion {
-		return fmt.Errorf("%w: format_version is %d, expected %d to %d", ErrMalformedEvidence, version, fact.MinExactFormatVersion, fact.FormatVersion)
+	if version := evidence.GetFormatVersion(); !fact.ExactVerdicts.AppliesTo(version) {
+		return fmt.Errorf("%w: format_version is %d, expected one whose verdicts can be recomputed, such as %d", ErrMalformedEvidence, version, fact.FormatVersion)
 	}
 	_, err := VerifyPremises(claimed, evidence)
 	return err
@@ -38,8 +38,8 @@ func VerifyPremises(claimed *pb.Verdict, evidence *pb.Evidence) (unrecorded []pr
 	}
 	analysis := proof.Analyze(evidence)
 	computed := Build(analysis)
-	if analysis.IsReleasedFormat() {
-		return listUnrecordedPremises(analysis, claimed), checkReleasedVerdict(analysis, claimed, computed)
+	if !analysis.Applies(fact.ExactVerdicts) {
+		return listUnrecordedPremises(analysis, claimed), checkFormat2Verdict(analysis, claimed, computed)
 	}
 	if proto.Equal(claimed, computed) {
 		return nil, nil
@@ -73,10 +73,10 @@ func describeOutcome(result *pb.Verdict) string {
 
 func validateEvidence(evidence *pb.Evidence) error {
 	switch {
-	case evidence.GetFormatVersion() < fact.ReleasedFormatVersion || evidence.GetFormatVersion() > fact.FormatVersion:
-		return fmt.Errorf("format_version is %d, expected %d to %d", evidence.GetFormatVersion(), fact.ReleasedFormatVersion, fact.FormatVersion)
-	case evidence.GetFormatVersion() == fact.ReleasedFormatVersion && (evidence.GetWindow() != 0 || evidence.GetCloseTime() != 0 || len(evidence.GetBalances()) > 0):
-		return fmt.Errorf("format_version is %d, but it has window, close_time or balances, which that version lacks", fact.ReleasedFormatVersion)
+	case evidence.GetFormatVersion() < fact.MinFormatVersion || evidence.GetFormatVersion() > fact.FormatVersion:
+		return fmt.Errorf("format_version is %d, expected %d to %d", evidence.GetFormatVersion(), fact.MinFormatVersion, fact.FormatVersion)
+	case !fact.SampleDescribed.AppliesTo(evidence.GetFormatVersion()) && (evidence.GetWindow() != 0 || evidence.GetCloseTime() != 0 || len(evidence.GetBalances()) > 0):
+		return fmt.Errorf("format_version is %d, but it has window, close_time or balances, which that version lacks", evidence.GetFormatVersion())
 	case evidence.GetTransitBound() <= 0:
 		return fmt.Errorf("transit_bound is %d, expected a positive duration", evidence.GetTransitBound())
 	case evidence.GetPacketCap() > uint32(mark.MaxPacketID)+1:

@@ -33,7 +33,7 @@ func allowsProbe(request *pb.TraceRequest) bool {
 
 // formatProbeOption returns the clause that offers a probe for purpose, or "" if the flow or its first hops allow none.
 func (w wording) formatProbeOption(forward *pb.DirectionResult, purpose string) string {
-	if !allowsProbe(w.trace.GetRequest()) || (w.usesFormat5Wording() && !forward.GetCanProbe()) {
+	if !allowsProbe(w.trace.GetRequest()) || (w.advisesByObstacle() && !forward.GetCanProbe()) {
 		return ""
 	}
 	return ", or with " + w.names.probe + prefixIfSet(" ", purpose)

@@ -70,12 +70,12 @@ func (w wording) listGroupSteps(groups []packetGroup) (texts []string) {
 			continue
 		}
 		isAtSite := slices.ContainsFunc(group.result.GetLossSites(), func(site *pb.LossSite) bool { return FormatSiteLocation(site) == location })
-		if w.usesFormat5Wording() && !isAtSite && location != wholePathLocation && counted.packetCount > majorGroupDivisor*group.estimateFlowCount() {
+		if w.advisesByObstacle() && !isAtSite && location != wholePathLocation && counted.packetCount > majorGroupDivisor*group.estimateFlowCount() {
 			steps = append(steps, counted)
 		}
 		steps = append(steps, step{w.suggestForSite(group.site, group.result), group.estimateFlowCount()})
 	}
-	if w.usesFormat5Wording() {
+	if w.advisesByObstacle() {
 		steps = orderCountedSteps(steps)
 	}
 	for _, current := range steps {

@@ -67,7 +67,7 @@ func (w wording) suggestForDenial(switchID string, drop *pb.Drop) string {
 		}
 		return "No allow rule matched at " + switchID + ". " + condition + "add an allow rule to " + target + ". " +
 			"The default deny must stay, and come last: it refuses all other traffic too."
-	case drop.GetRuleId() == verdict.HiddenName && w.usesFormat5Wording():
+	case drop.GetRuleId() == verdict.HiddenName && w.advisesByObstacle():
 		return condition + "ask the destination's owner or an operator to allow it: the rules that refuse it at " + switchID + " may be another tenant's."
 	case drop.GetIsRuleUnknown():
 		return condition + "look for " + describeRule(drop) + " among those that " + switchID + " enforces for this network."

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/util/packetset"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -126,7 +127,7 @@ var markCheckWording = map[pb.MarkCheck]string{
 // tabulateMarkChecks has one row for each link and result of a check. Evidence of version 2 has no such results.
 func tabulateMarkChecks(evidence *pb.Evidence) Table {
 	table := Table{Title: "Packets that left on a link and were not seen again", Header: []string{"From", "To", "Packets", "Flow counters show", "Packet IDs"}}
-	if evidence.GetFormatVersion() <= 2 {
+	if !fact.MarksChecked.AppliesTo(evidence.GetFormatVersion()) {
 		return table
 	}
 	type rowKey struct {

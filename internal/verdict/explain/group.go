@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -150,7 +151,7 @@ func listDirections(verdict *pb.Verdict) []directionGroups {
 	// Counted loss leads if it is many times as large as all that the other direction shows, unless that has a proven site.
 	first, last := directions[0], directions[len(directions)-1]
 	isOutweighed := first.getLargest().site == nil && float64(countMostMissing(last.result)) > majorGroupDivisor*first.estimateLargestLoss()
-	if verdict.GetFormatVersion() >= 5 && len(last.groups) > 0 && isOutweighed {
+	if fact.AdviceByObstacle.AppliesTo(verdict.GetFormatVersion()) && len(last.groups) > 0 && isOutweighed {
 		slices.Reverse(directions)
 	}
 	return directions

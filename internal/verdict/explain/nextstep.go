@@ -100,7 +100,7 @@ func (w wording) suggestForNoLoss(hasDelay bool) string {
 	switch {
 	case verdict.GetProbe():
 		return "The path carried the probes up to its last switch. Rerun without " + w.names.probe + " while the flow is active to trace real packets."
-	case w.usesFormat5Wording() && countMostMissing(reply) > countMostMissing(forward):
+	case w.advisesByObstacle() && countMostMissing(reply) > countMostMissing(forward):
 		steps = append(steps, suggestForMissingCounts(reply))
 	case hasMissingCounts(forward):
 		steps = append(steps, suggestForMissingCounts(forward))

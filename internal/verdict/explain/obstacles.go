@@ -4,15 +4,16 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // A verdict of 0.3.0 or earlier has no stored wording and must keep its own, so the advice of this file is given only from evidence format 5 on.
 
-// usesFormat5Wording is true for a running trace, which has no verdict yet.
-func (w wording) usesFormat5Wording() bool {
-	return w.trace.GetVerdict() == nil || w.trace.GetVerdict().GetFormatVersion() >= 5
+// advisesByObstacle is true for a running trace, which has no verdict yet.
+func (w wording) advisesByObstacle() bool {
+	return w.trace.GetVerdict() == nil || fact.AdviceByObstacle.AppliesTo(w.trace.GetVerdict().GetFormatVersion())
 }
 
 // suggestForObstacle returns the step for a cause that a rerun with other limits would not remove, and otherwise "".
@@ -20,7 +21,7 @@ func (w wording) suggestForObstacle(result *pb.DirectionResult, cause *pb.Uncert
 	hop, reason := cmp.Or(cause.GetSwitchId(), "the hop"), cause.GetReason()
 	isIncomplete := reason == pb.InconclusiveReason_sample_incomplete
 	switch {
-	case !w.usesFormat5Wording():
+	case !w.advisesByObstacle():
 		return ""
 	case cause.GetIsUnsupported() && w.trace.GetRequest().GetProbe():
 		return fmt.Sprintf("The agent of %s cannot send probes: rerun without %s while the flow is active.", hop, w.names.probe)
@@ -77,7 +78,7 @@ func suggestForUnmarkablePackets(result *pb.DirectionResult, hop string) string 
 
 // suggestChecksumCheck returns the step that must precede a check of the guests after no_loss.
 func (w wording) suggestChecksumCheck() string {
-	if !w.usesFormat5Wording() {
+	if !w.advisesByObstacle() {
 		return ""
 	}
 	return "Payloads and checksums were not checked, so first run `nstat -az | grep Csum` twice in the receiving guest: " +

@@ -13,7 +13,7 @@ const maxSizeCoincidence = 0.001
 // If the loss ignores the size, the lost packets are the largest ones in at most 1 of "all choose lost" samples.
 func (w wording) isLossBySize(site *pb.LossSite, result *pb.DirectionResult) bool {
 	deliveredBytes := result.GetDeliveredSizes().GetMaxBytes()
-	if !w.usesFormat5Wording() || site.GetDrop().GetReason() > pb.DropReason_unknown || deliveredBytes == 0 || site.GetSizes().GetMinBytes() <= deliveredBytes {
+	if !w.advisesByObstacle() || site.GetDrop().GetReason() > pb.DropReason_unknown || deliveredBytes == 0 || site.GetSizes().GetMinBytes() <= deliveredBytes {
 		return false
 	}
 	coincidence := 1.0

@@ -224,7 +224,7 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		if hasEndedEarly(w.trace.GetVerdict()) {
 			return "The early end cut the " + result.GetDirection().String() + " sample short: rerun the trace once the fault is fixed."
 		}
-		if w.usesFormat5Wording() && w.trace.GetVerdict().GetEndCause() != pb.EndCause_deadline_reached {
+		if w.advisesByObstacle() && w.trace.GetVerdict().GetEndCause() != pb.EndCause_deadline_reached {
 			return "Rerun the trace" + prefixIfSet(", and check the agent of ", cause.GetSwitchId()) + "."
 		}
 		return "Rerun the trace with a longer " + names.deadline + prefixIfSet(", and check the agent of ", cause.GetSwitchId()) + "."

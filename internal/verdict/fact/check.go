@@ -131,7 +131,7 @@ func (s *Set) CheckRecordsComplete(e *Epoch, interval Interval) Result {
 
 // CheckArrivalsComplete checks that each packet which reached e in interval has its arrive, whatever became of it.
 func (s *Set) CheckArrivalsComplete(e *Epoch, interval Interval) Result {
-	return s.checkGaps(e, interval, s.UsesFormat4Rules())
+	return s.checkGaps(e, interval, s.Applies(OutcomeGaps))
 }
 
 func (s *Set) checkGaps(e *Epoch, interval Interval, ignoresOutcomes bool) Result {
@@ -154,7 +154,7 @@ func (s *Set) CheckMarksIntact(e *Epoch, interval Interval, flowHash uint32) Res
 		}
 	}
 	switch {
-	case s.IsReleasedFormat():
+	case !s.Applies(ListedCorruption):
 		return Result{State: NotRecorded}
 	case e.covers(CorruptionListed, interval):
 		return Result{}

@@ -19,7 +19,7 @@ const (
 
 // IsCountedLoss reports whether missingCount of enteredCount packets is enough to withhold no_loss.
 func (s *Set) IsCountedLoss(missingCount, enteredCount uint64) bool {
-	return missingCount >= MinCountedLoss && (s.UsesFormat4Rules() || missingCount*countedLossDivisor >= enteredCount)
+	return missingCount >= MinCountedLoss && (s.Applies(AnyCountedLoss) || missingCount*countedLossDivisor >= enteredCount)
 }
 
 // countSums sums the balances of one direction.
@@ -75,10 +75,10 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 	cause, locatedCount := s.locateCountedLoss(direction)
 	missingCount, unaccountedCount := sums.missingCount, min(sums.unaccountedCount, sums.uncertainCount)
 	// Packets that a hop sends another way are missing there too. Only the path's counts tell them from lost ones.
-	if isOnLink := cause.PeerID != ""; (s.UsesFormat4Rules() && isOnLink) || sums.mostMissing.GetCoversAllExits() || (sums.isPartial && (!s.UsesFormat4Rules() || missingCount > 0)) {
+	if isOnLink := cause.PeerID != ""; (s.Applies(AnyCountedLoss) && isOnLink) || sums.mostMissing.GetCoversAllExits() || (sums.isPartial && (!s.Applies(AnyCountedLoss) || missingCount > 0)) {
 		missingCount = max(missingCount, locatedCount)
 	}
-	if s.UsesFormat4Rules() && (!sums.isComplete || sums.isInterrupted || sums.mostUnaccounted.GetScope() == pb.CountScope_link_scope) {
+	if s.Applies(AnyCountedLoss) && (!sums.isComplete || sums.isInterrupted || sums.mostUnaccounted.GetScope() == pb.CountScope_link_scope) {
 		unaccountedCount = sums.unaccountedCount
 	}
 	lostCount := max(sums.missingCount-min(sums.missingCount, sums.recentCount), min(missingCount, locatedCount))
@@ -95,7 +95,7 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 	case isLoss(missingCount + unaccountedCount):
 		return failUnaccounted(s.Epochs[sums.mostUnaccounted.GetFromEpochIndex()].Hop,
 			"it dropped or rerouted packets that came after the last mark (%d)", sums.mostUnaccounted.GetUnaccountedCount())
-	case !s.UsesFormat4Rules():
+	case !s.Applies(AnyCountedLoss):
 	case isLoss(locatedCount):
 		return failUnaccounted(s.GetHop(cause.SwitchID), "it dropped or rerouted unmarked packets (%d)", locatedCount)
 	case isLoss(sums.localOverdueCount) && (sums.enteredCount == 0 || sums.isInterrupted || isLoss(sums.tailCount)):

@@ -9,16 +9,6 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// The format of evidence selects the rules that give its verdict.
-const (
-	// FormatVersion is that of new evidence.
-	FormatVersion = 5
-	// MinExactFormatVersion is the first whose verdicts are recomputed exactly.
-	MinExactFormatVersion = 3
-	// ReleasedFormatVersion lacks some premises; see NotRecorded.
-	ReleasedFormatVersion = 2
-)
-
 // Kind is what a fact states.
 type Kind uint8
 
@@ -111,7 +101,7 @@ type State uint8
 const (
 	// Holds means that the evidence proves the premise.
 	Holds State = iota
-	// NotRecorded means that evidence of ReleasedFormatVersion has no data on the premise.
+	// NotRecorded means that evidence of MinFormatVersion has no data on the premise.
 	NotRecorded
 	// Pending means that a report of the switch may still prove it.
 	Pending

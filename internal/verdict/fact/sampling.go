@@ -107,7 +107,7 @@ func (s *Set) GetSampling(originIndex int) Sampling {
 			continue
 		}
 		// A collector does not renew a sampler that has lost its port, so a later epoch has nothing to add.
-		if isComplete(sampler.GetState()) || (s.UsesFormat4Rules() && sampler.GetState() == pb.SamplerState_sampler_port_removed &&
+		if isComplete(sampler.GetState()) || (s.Applies(Migrations) && sampler.GetState() == pb.SamplerState_sampler_port_removed &&
 			FindSampler(sampling.Hop.GetSamplers(), originIndex).GetMatchedCount() == 0 && !isComplete(completed.GetState()) && epoch.HasEnded()) {
 			completed = sampler
 		}
@@ -131,7 +131,7 @@ func (s *Set) GetSampling(originIndex int) Sampling {
 	}
 	sampling.LacksFinalWatermark = sampling.LacksFinalWatermark || (sampling.MatchedCount > 0 && !hasFinalWatermark)
 	sampling.Final, sampling.PacketRate = cmp.Or(completed, sampling.Final), float64(timedCount)/float64(max(1, timedDuration))
-	sampling.IsSuperseded = s.UsesFormat4Rules() && origin.GetDirection() == pb.Direction_forward && origin.GetPort() != agent.ExternalPortName &&
+	sampling.IsSuperseded = s.Applies(Migrations) && origin.GetDirection() == pb.Direction_forward && origin.GetPort() != agent.ExternalPortName &&
 		sampling.Final.GetState() == pb.SamplerState_sampler_stopped && s.hasMatchingSuccessor(originIndex)
 	return sampling
 }
@@ -192,7 +192,7 @@ func (s *Set) CheckSampling(sampling *Sampling) Result {
 // hasEndedWithSibling reports whether sampling is of a gateway that was stopped because another had used its last ID, and
 // together they have used at least half of theirs.
 func (s *Set) hasEndedWithSibling(sampling *Sampling) bool {
-	if !s.UsesFormat4Rules() || s.Evidence.GetEndCause() != pb.EndCause_sample_complete && s.Evidence.GetEndCause() != pb.EndCause_end_cause_unspecified ||
+	if !s.Applies(GatewaysTogether) || s.Evidence.GetEndCause() != pb.EndCause_sample_complete && s.Evidence.GetEndCause() != pb.EndCause_end_cause_unspecified ||
 		sampling.GetDirection() != pb.Direction_forward || sampling.LacksPort() || sampling.Final.GetState() != pb.SamplerState_sampler_stopped ||
 		sampling.Open.EstimateDuration() == 0 || len(sampling.Hop.Epochs) != 1 {
 		return false
@@ -219,7 +219,7 @@ func (s *Set) hasEndedWithSibling(sampling *Sampling) bool {
 func (s *Set) explainIncompleteSample(reported *Fact) *Fact {
 	outage := s.FindOutage(Always)
 	switch {
-	case outage == nil || !s.UsesFormat4Rules():
+	case outage == nil || !s.Applies(OutagesAsCauses):
 	case IsEarlyEnd(s.Evidence.GetEndCause()):
 		return reported
 	case s.Evidence.GetCloseTime()-outage.Valid.End.Latest() >= 2*minReportWait:
@@ -258,7 +258,7 @@ func (s *Set) CheckUninterrupted(sampling *Sampling) Result {
 	for _, outage := range s.outages {
 		// The engineer asked for traffic at the submission, and the sampler may have opened long after it.
 		if sampling.GetDirection() == pb.Direction_forward && (sampling.Open.Start == Always.Start || outage.Valid.End.Precedes(sampling.Open.Start)) {
-			if result := s.CheckSampling(sampling); s.UsesFormat4Rules() && result.Cause != nil && result.Cause.Kind == Unarmed {
+			if result := s.CheckSampling(sampling); s.Applies(OutagesAsCauses) && result.Cause != nil && result.Cause.Kind == Unarmed {
 				return result
 			}
 			return h.Fail(outage)
@@ -276,7 +276,7 @@ func (s *Set) CheckUninterrupted(sampling *Sampling) Result {
 		return h.Fail(clockUncertain)
 	}
 	// The reports of an earlier agent, which may have matched packets, may all have been lost.
-	if current := h.FindCurrentEpoch(); sampling.GetDirection() == pb.Direction_forward && len(h.Epochs) == 1 && current != nil && !s.IsReleasedFormat() &&
+	if current := h.FindCurrentEpoch(); sampling.GetDirection() == pb.Direction_forward && len(h.Epochs) == 1 && current != nil && s.Applies(OriginsWatched) &&
 		current.Clock.Earliest(current.GetAgentStartTime()) > s.Evidence.GetSubmitTime() {
 		return h.Fail(&Fact{Kind: Restarted, SwitchID: h.GetSwitchId(), Epoch: current, Valid: Interval{Always.Start, current.NewTime(current.GetArmedSince())}})
 	}

@@ -49,7 +49,7 @@ func NewSet(evidence *pb.Evidence) *Set {
 		hop.addStateFacts()
 		for _, epoch := range hop.Epochs {
 			epoch.addStartFacts(runningTime)
-			epoch.addStallFacts(s.UsesFormat4Rules())
+			epoch.addStallFacts(s.Applies(AllStalls))
 			epoch.addWatermarkFacts()
 		}
 	}
@@ -86,16 +86,6 @@ func (s *Set) addGrantedEpoch(grant *pb.Grant) {
 		hop.Epochs = append(hop.Epochs, &Epoch{EpochEvidence: &pb.EpochEvidence{SwitchId: hop.GetSwitchId(), Epoch: grant.GetEpoch()}, Hop: hop})
 	}
 }
-
-// IsReleasedFormat reports whether the evidence lacks the premises that MinExactFormatVersion added.
-func (s *Set) IsReleasedFormat() bool { return s.Evidence.GetFormatVersion() == ReleasedFormatVersion }
-
-// UsesFormat4Rules guards each rule that evidence of format 3 was decided without, because a stored verdict must stay
-// equal to the recomputed one.
-func (s *Set) UsesFormat4Rules() bool { return s.Evidence.GetFormatVersion() >= 4 }
-
-// UsesFormat5Rules is UsesFormat4Rules for the rules that evidence of format 4 was decided without.
-func (s *Set) UsesFormat5Rules() bool { return s.Evidence.GetFormatVersion() >= 5 }
 
 // IsRestored reports whether the grants are those of a backup. Their IDs may have gone to other samplers since.
 func (s *Set) IsRestored() bool { return s.Evidence.GetEndCause() == pb.EndCause_restored_from_backup }

@@ -52,5 +52,5 @@ var (
 	}
 )
 
-// UnrecordedNoLossPremises are those of noLoss on which evidence of the released format has no data.
+// UnrecordedNoLossPremises are those of noLoss on which evidence of format 2 has no data.
 var UnrecordedNoLossPremises = []PremiseName{originsNotStalled.name, noCountedLoss.name, thinSampleCounted.name}

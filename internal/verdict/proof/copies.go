@@ -29,7 +29,7 @@ func IsUnexplainedLeave(event *pb.Event) bool {
 
 // isUnreportedFlood reports whether step is the only one of steps that is taken for a copy, because it may be a flood.
 func (p *Prover) isUnreportedFlood(steps []*pb.Step, step *pb.Step) bool {
-	return p.UsesFormat5Rules() && step.GetIsCopy() && IsUnexplainedLeave(p.GetEvent(step)) &&
+	return p.Applies(fact.UnreportedFloods) && step.GetIsCopy() && IsUnexplainedLeave(p.GetEvent(step)) &&
 		!slices.ContainsFunc(steps, func(other *pb.Step) bool { return other != step && other.GetIsCopy() })
 }
 

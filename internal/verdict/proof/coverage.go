@@ -29,7 +29,7 @@ func mayBeMissed(lossShare float64, sampleCount int) bool {
 // Marking pauses while a hop restarts, stalls or arms, and while grants are late. The sample says nothing about those
 // times, so either they are too short to hide much, or the counts bound what was lost in them.
 var sampleRepresentative = premise[directionQuestion]{"SampleRepresentative", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
-	if q.IsReleasedFormat() {
+	if !q.Applies(fact.SampleDescribed) {
 		return fact.Result{State: fact.NotRecorded}
 	}
 	if q.isRepresentative(q.sample) {
@@ -41,7 +41,7 @@ var sampleRepresentative = premise[directionQuestion]{"SampleRepresentative", pb
 	if cause := q.findPauseCause(q.sample); cause != nil {
 		return fact.Result{State: fact.Fails, SwitchID: cause.SwitchID, Cause: cause}
 	}
-	if group, _ := q.findUndatedStart(q.sample); group != nil && q.UsesFormat4Rules() && q.sample.findMarker().LacksFinalWatermark {
+	if group, _ := q.findUndatedStart(q.sample); group != nil && q.Applies(fact.InferredPeriods) && q.sample.findMarker().LacksFinalWatermark {
 		// Without the first hop's report, a flow that is slower than the rate limit only seems to have paused.
 		if result := q.explainUndatedMarks(group); result.State != fact.Holds {
 			return result
@@ -73,12 +73,12 @@ var sampleDated = premise[directionQuestion]{"SampleDated", pb.InconclusiveReaso
 		return q.explainUndatedMarks(&q.sample.Groups[slices.IndexFunc(q.sample.Groups, func(group Group) bool { return group.State == pb.Fate_delivered })])
 	}
 	group, start := q.findUndatedStart(q.sample)
-	if group == nil || q.IsReleasedFormat() {
+	if group == nil || !q.Applies(fact.SampleDescribed) {
 		return fact.Result{}
 	}
 	if q.sample.CountPackets(pb.Fate_delivered) == 1 {
 		// One mark shows no pause, but its period may lie in a stall that began after its sampler closed.
-		if q.UsesFormat4Rules() && q.FindLongestInterval(q.sample).EstimateDuration() > maxUndatedDuration {
+		if q.Applies(fact.InferredPeriods) && q.FindLongestInterval(q.sample).EstimateDuration() > maxUndatedDuration {
 			return q.explainUndatedMarks(group)
 		}
 		return fact.Result{}
@@ -127,7 +127,7 @@ var sampleNotStarved = premise[directionQuestion]{"SampleNotStarved", pb.Inconcl
 		2*q.sample.findOpenInterval().EstimateDuration() < q.findMarkedInterval(&q.Samples[0]).EstimateDuration() {
 		possibleCount = int(q.Evidence.GetPacketCap())
 	}
-	if !q.UsesFormat4Rules() || deliveredCount >= min(MinSampleCount/2, possibleCount/starvedDivisor) {
+	if !q.Applies(fact.CoveredPackets) || deliveredCount >= min(MinSampleCount/2, possibleCount/starvedDivisor) {
 		return fact.Result{}
 	}
 	return marker.Hop.Fail(&fact.Fact{

@@ -54,7 +54,7 @@ func (q *directionQuestion) checkOrigins(check func(*fact.Sampling) fact.Result)
 // isSameEntry reports whether one of two origins can take over from the other when their NIC moves. The tuple of replies
 // may change with their switch.
 func (a *Analysis) isSameEntry(left, right *pb.Origin) bool {
-	if !a.UsesFormat4Rules() || left.GetDirection() == pb.Direction_reply {
+	if !a.Applies(fact.Migrations) || left.GetDirection() == pb.Direction_reply {
 		return left.GetPort() == right.GetPort()
 	}
 	return IsSameEntry(left, right)
@@ -67,7 +67,7 @@ func (q *directionQuestion) checkWatched(origin *fact.Sampling) fact.Result {
 		checkSamplingComplete(&directionQuestion{q.Analysis, &q.Samples[0]}).State == fact.Holds {
 		return fact.Result{}
 	}
-	if q.sample.Direction == pb.Direction_reply && origin.LacksPort() && q.UsesFormat4Rules() {
+	if q.sample.Direction == pb.Direction_reply && origin.LacksPort() && q.Applies(fact.Migrations) {
 		// Deliveries locate this port, so the inventory is not the cause.
 		return failUncovered(origin.Hop, "the destination's port left the switch, and no packet reached it elsewhere")
 	}
@@ -109,13 +109,13 @@ func checkSamplingComplete(q *directionQuestion) fact.Result {
 func (q *directionQuestion) hasMarksUntilEnd() bool {
 	period := q.FindSampleInterval(q.sample)
 	tail := fact.Interval{Start: q.findMarkedInterval(q.sample).End, End: period.End}
-	return !q.UsesFormat4Rules() || mayBeMissed(float64(tail.EstimateDuration())/float64(max(1, period.EstimateDuration())), q.sample.CountPackets(pb.Fate_delivered))
+	return !q.Applies(fact.Migrations) || mayBeMissed(float64(tail.EstimateDuration())/float64(max(1, period.EstimateDuration())), q.sample.CountPackets(pb.Fate_delivered))
 }
 
 // hasOutlastedSiblings reports whether origin matched nothing, and was stopped only after the other first hops had used
 // their IDs. The one that it held keeps the cap from being used.
 func (q *directionQuestion) hasOutlastedSiblings(origin *fact.Sampling) bool {
-	return q.UsesFormat4Rules() && q.sample.Direction == pb.Direction_forward && q.sample.MarkedCount > 0 && origin.MatchedCount == 0 &&
+	return q.Applies(fact.GatewaysTogether) && q.sample.Direction == pb.Direction_forward && q.sample.MarkedCount > 0 && origin.MatchedCount == 0 &&
 		origin.HasOpened() && origin.Final.GetState() == pb.SamplerState_sampler_stopped && len(origin.Hop.Epochs) == 1 &&
 		!origin.Open.End.Precedes(q.findMarkedInterval(q.sample).End) && !slices.ContainsFunc(q.sample.Origins, func(other fact.Sampling) bool {
 		return other.MatchedCount > 0 && other.Final.GetState() != pb.SamplerState_sampler_cap_reached
@@ -148,7 +148,7 @@ var repliesWatched = premise[directionQuestion]{"RepliesWatched", pb.Inconclusiv
 	if q.sample.Direction == pb.Direction_reply {
 		return checkAllRepliesCovered(q)
 	}
-	if q.IsReleasedFormat() || !q.Evidence.GetTraceReplies() || q.Evidence.GetPacketCap() < 2 || q.hasReplyOrigin() {
+	if !q.Applies(fact.OriginsWatched) || !q.Evidence.GetTraceReplies() || q.Evidence.GetPacketCap() < 2 || q.hasReplyOrigin() {
 		return fact.Result{}
 	}
 	for _, group := range q.sample.Groups {
@@ -176,7 +176,7 @@ var originsUninterrupted = premise[directionQuestion]{"OriginsUninterrupted", pb
 
 var windowWatched = premise[directionQuestion]{"WindowWatched", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
 	return q.checkOrigins(func(origin *fact.Sampling) fact.Result {
-		if result := q.checkWatched(origin); result.State != fact.Holds || q.IsReleasedFormat() {
+		if result := q.checkWatched(origin); result.State != fact.Holds || !q.Applies(fact.OriginsWatched) {
 			return result
 		}
 		if q.sample.Direction == pb.Direction_reply {
@@ -202,7 +202,7 @@ var windowWatched = premise[directionQuestion]{"WindowWatched", pb.InconclusiveR
 // A first hop of the replies that opens only after a delivery has missed the reply to that packet. In format 3, each must
 // have watched while another was delivered at its port. From format 4 on, connectionsWatched covers that.
 var requestsAnswerable = premise[directionQuestion]{"RequestsAnswerable", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
-	if q.sample.Direction == pb.Direction_forward || q.IsReleasedFormat() || q.UsesFormat4Rules() {
+	if q.sample.Direction == pb.Direction_forward || !q.Applies(fact.OriginsWatched) || q.Applies(fact.ReplyCoverage) {
 		return fact.Result{}
 	}
 	return q.checkOrigins(func(origin *fact.Sampling) fact.Result {
@@ -223,11 +223,11 @@ var requestsAnswerable = premise[directionQuestion]{"RequestsAnswerable", pb.Inc
 
 // Behind a source NAT, an origin watches the replies of only one connection of a wildcard.
 var connectionsWatched = premise[directionQuestion]{"ConnectionsWatched", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
-	if q.UsesFormat4Rules() {
+	if q.Applies(fact.ReplyCoverage) {
 		return checkAllRepliesCovered(q)
 	}
 	for _, origin := range q.sample.Origins {
-		if q.hasWildcard() && !HasWildcard(origin.GetSelector()) && !q.IsReleasedFormat() {
+		if q.hasWildcard() && !HasWildcard(origin.GetSelector()) && q.Applies(fact.OriginsWatched) {
 			return origin.Hop.Fail(nil)
 		}
 	}

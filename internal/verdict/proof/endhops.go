@@ -12,7 +12,7 @@ const outageDetail = "it may have forwarded nothing meanwhile"
 
 // No counter sees the packets that a first or last hop loses while it is down, so no later sample makes up for that time.
 var endHopsForwarded = premise[directionQuestion]{"EndHopsForwarded", pb.InconclusiveReason_hop_restarted, func(q *directionQuestion) fact.Result {
-	if !q.UsesFormat4Rules() {
+	if !q.Applies(fact.RestartsOfEndHops) {
 		return fact.Result{}
 	}
 	for _, hop := range q.listCurrentEndHops(q.sample) {
@@ -89,7 +89,7 @@ func (a *Analysis) listEndRestarts(sample *Sample) (restarts []fact.Interval) {
 // listExcludedRestarts returns the restarts that the period of sample leaves out: those in which a first or last hop lost only its agent.
 func (a *Analysis) listExcludedRestarts(sample *Sample) (restarts []fact.Interval) {
 	for _, hop := range a.listEndHops(sample) {
-		if !a.UsesFormat4Rules() || !slices.ContainsFunc(slices.Collect(hop.ListFacts(fact.Restarted)), func(restart *fact.Fact) bool {
+		if !a.Applies(fact.RestartsOfEndHops) || !slices.ContainsFunc(slices.Collect(hop.ListFacts(fact.Restarted)), func(restart *fact.Fact) bool {
 			return !hasForwardedSince(restart.Epoch, a.findTracedInterval(sample).Start)
 		}) {
 			restarts = append(restarts, a.ListRestartIntervals(hop)...)

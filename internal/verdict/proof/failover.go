@@ -56,7 +56,7 @@ func (q *packetQuestion) servesOtherHop(hop *fact.Hop) bool {
 func (q *packetQuestion) checkOtherMarksIntact() fact.Result {
 	for _, hop := range q.Hints {
 		for corrupt := range hop.ListFacts(fact.CorruptMarks) {
-			if q.UsesFormat4Rules() && (corrupt.FlowHash == 0 || corrupt.FlowHash == q.last.GetCorruptFlowHash()) && corrupt.Valid.MayOverlap(q.transit) {
+			if q.Applies(fact.CorruptionAtStandbys) && (corrupt.FlowHash == 0 || corrupt.FlowHash == q.last.GetCorruptFlowHash()) && corrupt.Valid.MayOverlap(q.transit) {
 				return hop.Fail(corrupt)
 			}
 		}

@@ -19,7 +19,7 @@ const (
 // The period of the replies begins at their first mark, which may be long after the first request. If the flow began during
 // the trace, the earlier replies are uncovered. Those of a running flow are like the ones before the trace.
 var firstRepliesCovered = premise[directionQuestion]{"FirstRepliesCovered", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
-	if q.sample.Direction == pb.Direction_forward || !q.UsesFormat4Rules() || q.Evidence.GetProbe() || !q.hasBegunDuringTrace() {
+	if q.sample.Direction == pb.Direction_forward || !q.Applies(fact.ReplyCoverage) || q.Evidence.GetProbe() || !q.hasBegunDuringTrace() {
 		return fact.Result{}
 	}
 	missedCount, totalCount := q.estimateMissedReplies()

@@ -63,7 +63,7 @@ func (a *Analysis) sumAnchoredCounts(sample *Sample) (anchoredCount, uncertainCo
 // mayHaveOvertakenMarks reports whether counts with uncertainCount show reordering, and marks exceeded the transit bound.
 // Any number of later packets may then have made up for lost ones.
 func (a *Analysis) mayHaveOvertakenMarks(uncertainCount uint64) bool {
-	return a.UsesFormat4Rules() && uncertainCount > 0 && a.Evidence.GetMaxLinkLatency() > a.Evidence.GetTransitBound()
+	return a.Applies(fact.AnyCountedLoss) && uncertainCount > 0 && a.Evidence.GetMaxLinkLatency() > a.Evidence.GetTransitBound()
 }
 
 // sumBalances also returns how many more of the entered packets may have been lost.
@@ -110,7 +110,7 @@ func (a *Analysis) mayHideCountedLoss(sample *Sample, counts *pb.FlowCounts, unc
 // omitsPackets reports whether packets of the period of sample passed no counter that counts includes.
 func (a *Analysis) omitsPackets(sample *Sample, counts *pb.FlowCounts) bool {
 	period := a.FindSampleInterval(sample)
-	if a.UsesFormat4Rules() && a.sumMatches(sample).periodCount > float64(counts.GetEnteredCount()+max(counts.GetEnteredCount()/omittedDivisor, fact.MinCountedLoss-1)) {
+	if a.Applies(fact.AnyCountedLoss) && a.sumMatches(sample).periodCount > float64(counts.GetEnteredCount()+max(counts.GetEnteredCount()/omittedDivisor, fact.MinCountedLoss-1)) {
 		return true
 	}
 	return a.hasMigrated(sample) || a.OmitsConnections(sample) || (sample.Direction == pb.Direction_reply && a.hasChangedReplies()) ||

@@ -14,7 +14,7 @@ const minProportionalShare = 2.0 / 3
 // checkGatewaysSampled checks that the forward marks of several first hops stand for the flow as one uniform sample does,
 // or that the counts cover those with too few.
 func (q *directionQuestion) checkGatewaysSampled() fact.Result {
-	if !q.UsesFormat4Rules() || q.Evidence.GetProbe() || q.sample.Direction != pb.Direction_forward || len(q.sample.Origins) < 2 || q.hasMigrated(q.sample) {
+	if !q.Applies(fact.GatewaysTogether) || q.Evidence.GetProbe() || q.sample.Direction != pb.Direction_forward || len(q.sample.Origins) < 2 || q.hasMigrated(q.sample) {
 		return fact.Result{}
 	}
 	deliveredCount := q.sample.CountPackets(pb.Fate_delivered)

@@ -25,7 +25,7 @@ func (a *Analysis) FindMarkInterval(steps []*pb.Step) fact.Interval {
 	index := slices.IndexFunc(steps, func(step *pb.Step) bool { return a.GetEpoch(step).Clock.IsKnown() })
 	interval := a.GetInterval(steps[max(0, index)])
 	knownSpan := steps[max(0, index)].GetTimeSpan()
-	for later := index - 1; later > 0 && a.UsesFormat4Rules(); later-- {
+	for later := index - 1; later > 0 && a.Applies(fact.InferredPeriods); later-- {
 		// A hop without a related clock still shows for how long it held the packets.
 		if from, to := steps[later-1], steps[later]; from.GetEpochIndex() == to.GetEpochIndex() {
 			firstDelay, spanGrowth := to.GetFirstTime()-from.GetFirstTime(), to.GetTimeSpan()-from.GetTimeSpan()
@@ -45,7 +45,7 @@ func (a *Analysis) FindMarkInterval(steps []*pb.Step) fact.Interval {
 func (a *Analysis) findEarliestLastMark(steps []*pb.Step) fact.Time {
 	end, epoch := a.FindMarkInterval(steps).End, a.GetEpoch(steps[0])
 	endTime, isKnown := end.Estimate()
-	if !a.UsesFormat4Rules() || epoch.Clock.IsKnown() || !isKnown {
+	if !a.Applies(fact.InferredPeriods) || epoch.Clock.IsKnown() || !isKnown {
 		return end
 	}
 	earliestTime := a.Evidence.GetSubmitTime()
@@ -74,7 +74,7 @@ func (a *Analysis) mayPrecedePeriod(sample *Sample) bool {
 func (a *Analysis) isImplausible(hop *fact.Hop, markTime fact.Time) bool {
 	current := hop.FindCurrentEpoch()
 	_, isKnown := markTime.Estimate()
-	if isKnown && current != nil && current.GetConfirmed() && a.UsesFormat4Rules() && hop.FindCause(fact.Always, fact.Restarted) == nil {
+	if isKnown && current != nil && current.GetConfirmed() && a.Applies(fact.InferredPeriods) && hop.FindCause(fact.Always, fact.Restarted) == nil {
 		// The epoch has expired under the same agent.
 		return current.NewTime(current.GetArmedSince()).Precedes(markTime)
 	}
@@ -86,12 +86,12 @@ func (a *Analysis) isImplausible(hop *fact.Hop, markTime fact.Time) bool {
 func (a *Analysis) FindSampleInterval(sample *Sample) fact.Interval {
 	marked, open := a.findMarkedInterval(sample), sample.findOpenInterval()
 	if marked == fact.Always {
-		if a.UsesFormat4Rules() && sample.HasNoTraffic && sample.Direction == pb.Direction_forward {
+		if a.Applies(fact.InferredPeriods) && sample.HasNoTraffic && sample.Direction == pb.Direction_forward {
 			if common, last := a.findCommonInterval(sample); last != nil {
 				return common
 			}
 		}
-		if a.UsesFormat4Rules() && sample.Direction == pb.Direction_reply {
+		if a.Applies(fact.InferredPeriods) && sample.Direction == pb.Direction_reply {
 			// No packet is taken for a reply before the first request.
 			if start := a.findRequestInterval(sample).Start; open.Start != fact.Always.Start && open.Start.Precedes(start) && start.Precedes(open.End) {
 				open.Start = start

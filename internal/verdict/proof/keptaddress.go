@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/curiocloud/hoptrace/internal/util/packetset"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -15,7 +16,7 @@ const minSeparateLossCount = 4
 // in at least minSeparateLossCount separate runs, and its NIC has discarded as many packets since they left.
 // Only format 4 has this rule: an address that moves often enough gives the same evidence.
 func (q *packetQuestion) hasReceiverKeptAddress() bool {
-	if check := q.last.GetMarkCheck(); !q.UsesFormat4Rules() || q.UsesFormat5Rules() || q.last.GetFlowsDiffer() ||
+	if check := q.last.GetMarkCheck(); !q.Applies(fact.OverflowKeepsAddress) || q.last.GetFlowsDiffer() ||
 		(check != pb.MarkCheck_counts_balance && check != pb.MarkCheck_link_carries_marks) {
 		return false
 	}

@@ -145,7 +145,7 @@ var linkNotSlow = premise[packetQuestion]{"LinkNotSlow", pb.InconclusiveReason_t
 // nothing. Another hint that can give no evidence is not waited for, because one dead switch would otherwise keep every
 // link of its network from being named.
 var otherReceiversComplete = premise[packetQuestion]{"OtherReceiversComplete", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
-	if q.IsReleasedFormat() {
+	if !q.Applies(fact.StandbysChecked) {
 		return fact.Result{State: fact.NotRecorded}
 	}
 	for _, standby := range q.listStandbys() {
@@ -225,13 +225,13 @@ func (p *Prover) ListAlternateReceivers(leave *pb.Step) (hops []*fact.Hop) {
 // The margin runs from each packet: a link that lost the earlier ones may have recovered and be slow. In format 3, and for
 // packets that stay unproven anyway, it runs from the first, unless a packet of the trace has taken half the transit bound.
 var marginPassed = premise[packetQuestion]{"MarginPassed", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
-	if q.IsReleasedFormat() {
+	if !q.Applies(fact.MarginAwaited) {
 		return fact.Result{State: fact.NotRecorded}
 	}
 	leave := q.GetInterval(q.last)
 	start := leave.Start
 	mayBeLost := !slices.Contains([]pb.MarkCheck{pb.MarkCheck_marks_unchecked, pb.MarkCheck_marks_stripped, pb.MarkCheck_only_marked_lost}, q.last.GetMarkCheck())
-	if (q.UsesFormat4Rules() && mayBeLost) || q.Evidence.GetMaxLinkLatency() > q.Evidence.GetTransitBound()/2 {
+	if (q.Applies(fact.MarginForEachPacket) && mayBeLost) || q.Evidence.GetMaxLinkLatency() > q.Evidence.GetTransitBound()/2 {
 		start = leave.End
 	} else if first, found := q.firstVanishTimes[q.getVanishKey()]; found && first.Latest() < start.Latest() {
 		start = first
@@ -253,7 +253,7 @@ func (q *packetQuestion) getVanishKey() vanishKey {
 
 var notStripped = premise[packetQuestion]{"NotStripped", pb.InconclusiveReason_mark_unverified, func(q *packetQuestion) fact.Result {
 	switch check := q.last.GetMarkCheck(); {
-	case q.IsReleasedFormat():
+	case !q.Applies(fact.MarksChecked):
 		return fact.Result{State: fact.NotRecorded}
 	case check == pb.MarkCheck_marks_stripped:
 		return q.receiver.Fail(q.getLinkFact(fact.MarksStripped, q.epoch.Hop, q.receiver))
@@ -277,7 +277,7 @@ var firstHopLogged = premise[packetQuestion]{"FirstHopLogged", pb.InconclusiveRe
 
 // A later fragment has no ports, so it is marked only if it closely follows the first at the same first hop.
 var everyFragmentMarked = premise[packetQuestion]{"EveryFragmentMarked", pb.InconclusiveReason_sample_incomplete, func(q *packetQuestion) fact.Result {
-	if !q.UsesFormat4Rules() {
+	if !q.Applies(fact.UnmarkedFragments) {
 		return fact.Result{}
 	}
 	return q.epoch.Hop.Fail(&fact.Fact{

@@ -24,7 +24,7 @@ const StaleSourceDetail = "only the inventory has the source address at the port
 var sourceConfirmed = premise[directionQuestion]{"SourceConfirmed", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
 	for index, origin := range q.Evidence.GetOrigins() {
 		// If the flow enters at another origin, this one is of no concern.
-		if q.UsesFormat5Rules() && q.isUnconfirmedSource(index) && len(q.Evidence.GetBypassedOriginIndexes()) == 0 {
+		if q.Applies(fact.ConfirmedProbeSources) && q.isUnconfirmedSource(index) && len(q.Evidence.GetBypassedOriginIndexes()) == 0 {
 			hop := q.GetHop(origin.GetSwitchId())
 			return hop.Fail(&fact.Fact{Kind: fact.MarkingPaused, SwitchID: hop.GetSwitchId(), Valid: fact.Always, Detail: StaleSourceDetail})
 		}
@@ -51,7 +51,7 @@ func (a *Analysis) withholdBypassedLoss(group *Group) {
 		}
 	case a.isUnconfirmedSource(group.OriginIndex) && group.HopIndex == 0 && group.Site.Drop.GetReason() == pb.DropReason_spoof_check:
 		detail = UnconfirmedSourceDetail
-	case a.isUnconfirmedSource(group.OriginIndex) && a.UsesFormat5Rules():
+	case a.isUnconfirmedSource(group.OriginIndex) && a.Applies(fact.ConfirmedProbeSources):
 		detail = StaleSourceDetail
 	default:
 		return

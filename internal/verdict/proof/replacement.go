@@ -78,7 +78,7 @@ func (a *Analysis) isReplaceable(sample *Sample, group *Group, delivered packets
 	// A hop in the middle forwarded them without their marks if the counts of the whole path began earlier, and balance exactly.
 	counts, uncertainCount := a.sumBalances(sample)
 	// Complete counts may omit a few packets, which may be these.
-	if anchoredCount, _ := a.sumAnchoredCounts(sample); a.UsesFormat4Rules() && anchoredCount == 0 &&
+	if anchoredCount, _ := a.sumAnchoredCounts(sample); a.Applies(fact.RestartsOfEndHops) && anchoredCount == 0 &&
 		math.Round(a.sumMatches(sample).periodCount) > float64(counts.GetEnteredCount()) {
 		return false
 	}

@@ -20,7 +20,7 @@ const UndersampledDivisor = 3
 // checkRepliesCovered checks that only a small share of the flow has replies that no origin watched, or that got too few
 // marks to show a loss. The marked requests are a uniform sample of the flow, so their deliveries give that share.
 func checkRepliesCovered(q *directionQuestion) fact.Result {
-	if q.sample.Direction == pb.Direction_forward || !q.UsesFormat4Rules() {
+	if q.sample.Direction == pb.Direction_forward || !q.Applies(fact.ReplyCoverage) {
 		return fact.Result{}
 	}
 	coverage, hop := q.Evidence.GetReplyCoverage(), q.sample.findMarker().Hop
@@ -110,7 +110,7 @@ func (q *directionQuestion) estimateRequestCount(origin *fact.Sampling, delivery
 // that a common loss shows at the others, and none so much that a uniform sample would show its own.
 func (a *Analysis) narrowToWatched(replies *Sample, period fact.Interval) (narrowed fact.Interval, isLeft bool) {
 	counts, narrowed := a.Evidence.GetReplyCoverage().GetWatchedDeliveryCounts(), period
-	if !a.UsesFormat4Rules() || len(counts) != len(a.Evidence.GetOrigins()) || !a.hasWildcard() || replies.MarkedCount == 0 ||
+	if !a.Applies(fact.ReplyCoverage) || len(counts) != len(a.Evidence.GetOrigins()) || !a.hasWildcard() || replies.MarkedCount == 0 ||
 		slices.ContainsFunc(replies.Origins, func(origin fact.Sampling) bool { return origin.LacksPort() }) {
 		return period, true
 	}
@@ -208,7 +208,7 @@ func (p *Prover) HasFollowedDeliveries(origin *fact.Sampling) bool {
 // A sampler that follows deliveries marks only after one. The marks of any other do not show a delivery.
 func (p *Prover) isUnusedPrediction(originIndex int) bool {
 	origin := p.Evidence.Origins[originIndex]
-	if !origin.GetIsPredicted() || !p.UsesFormat4Rules() {
+	if !origin.GetIsPredicted() || !p.Applies(fact.ReplyCoverage) {
 		return false
 	}
 	sampling := p.GetSampling(originIndex)
@@ -245,7 +245,7 @@ func (a *Analysis) LeavesOutcomeToForward(replies *Sample) bool {
 		return false
 	case a.Evidence.GetPacketCap() < 2 || replies.HasNoTraffic:
 		return true
-	case !a.UsesFormat4Rules():
+	case !a.Applies(fact.ReplyCoverage):
 		return a.isIdleSinceRestart(replies) || replies.Missing.HasCause(fact.CannotMark) ||
 			replies.Missing.Premise == requestsAnswerable.name || replies.Missing.Premise == connectionsWatched.name
 	case replies.Missing.HasCause(fact.CannotMark):

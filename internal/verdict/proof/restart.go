@@ -19,7 +19,7 @@ type SampleRestart struct {
 // alone keeps sample from no_loss. They must be provisional, the counts must miss no packet, and the later ones must be a
 // sample by themselves. A rerun would get the same answer.
 func (a *Analysis) restartSample(sample *Sample) {
-	if !a.UsesFormat4Rules() || a.IsRestored() || sample.Missing.State != fact.Fails || sample.CountPackets(pb.Fate_lost) > 0 ||
+	if !a.Applies(fact.RestartsOfEndHops) || a.IsRestored() || sample.Missing.State != fact.Fails || sample.CountPackets(pb.Fate_lost) > 0 ||
 		slices.ContainsFunc(a.Evidence.GetBalances(), func(balance *pb.CountBalance) bool {
 			return balance.GetDirection() == sample.Direction && balance.GetMissingCount() > 0
 		}) {

@@ -21,7 +21,7 @@ const maxUncoveredShare = 0.1
 
 // A packet is covered only if it could have been marked, or was counted at its delivery. All others may be lost.
 var flowCovered = premise[directionQuestion]{"FlowCovered", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
-	if !q.UsesFormat4Rules() || q.Evidence.GetProbe() {
+	if !q.Applies(fact.CoveredPackets) || q.Evidence.GetProbe() {
 		return fact.Result{}
 	}
 	matches := q.sumMatches(q.sample)
@@ -50,7 +50,7 @@ func isCovered(uncoveredCount, totalCount float64, markCount int) bool {
 
 // no_loss is a statement about a period.
 var periodKnown = premise[directionQuestion]{"PeriodKnown", pb.InconclusiveReason_clock_uncertain, func(q *directionQuestion) fact.Result {
-	if _, isKnown := NarrowToCovered(q.FindSampleInterval(q.sample)); isKnown || !q.UsesFormat4Rules() {
+	if _, isKnown := NarrowToCovered(q.FindSampleInterval(q.sample)); isKnown || !q.Applies(fact.InferredPeriods) {
 		return fact.Result{}
 	}
 	hop := q.sample.findMarker().Hop
@@ -60,14 +60,14 @@ var periodKnown = premise[directionQuestion]{"PeriodKnown", pb.InconclusiveReaso
 // A stalled first hop matches nothing, so silence proves no_traffic only with an agent that reports stalls.
 var stallsReported = premise[directionQuestion]{"StallsReported", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
 	for _, origin := range q.sample.Origins {
-		if q.UsesFormat4Rules() && q.sample.Direction == pb.Direction_forward && origin.WindowUsed > 0 && origin.Open.Start == fact.Always.Start {
+		if q.Applies(fact.AllStalls) && q.sample.Direction == pb.Direction_forward && origin.WindowUsed > 0 && origin.Open.Start == fact.Always.Start {
 			return origin.Hop.Fail(&fact.Fact{
 				Kind: fact.MarkingPaused, SwitchID: origin.GetSwitchId(), Valid: fact.Always,
 				Detail: "no packet matched, but an agent of protocol 1 does not report whether its switch stalled",
 			})
 		}
 		// A status tells that the sampler has closed, and only a watermark tells of a stall before that.
-		if epoch := origin.Hop.FindCurrentEpoch(); q.UsesFormat4Rules() && epoch != nil && origin.Open.EstimateDuration() > 0 {
+		if epoch := origin.Hop.FindCurrentEpoch(); q.Applies(fact.AllStalls) && epoch != nil && origin.Open.EstimateDuration() > 0 {
 			if result := q.CheckProcessed(epoch, fact.Interval{Start: origin.Open.End, End: origin.Open.End}); result.State != fact.Holds {
 				return result
 			}

@@ -13,7 +13,7 @@ import (
 const maxMigrationGap = int64(2 * time.Second)
 
 var migrationsFollowed = premise[directionQuestion]{"MigrationsFollowed", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
-	if !q.UsesFormat4Rules() || q.sample.Direction == pb.Direction_reply {
+	if !q.Applies(fact.Migrations) || q.sample.Direction == pb.Direction_reply {
 		return fact.Result{}
 	}
 	for _, entry := range q.listEntries(q.sample) {
@@ -31,7 +31,7 @@ var migrationsFollowed = premise[directionQuestion]{"MigrationsFollowed", pb.Inc
 
 // no_traffic is a statement about a period in which every entry of the flow was watched at once.
 var entriesWatchedTogether = premise[directionQuestion]{"EntriesWatchedTogether", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
-	if !q.UsesFormat4Rules() || q.sample.Direction == pb.Direction_reply {
+	if !q.Applies(fact.GatewaysTogether) || q.sample.Direction == pb.Direction_reply {
 		return fact.Result{}
 	}
 	period, last := q.findCommonInterval(q.sample)

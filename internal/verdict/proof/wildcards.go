@@ -28,7 +28,7 @@ func ReliesOnCounts(evidence *pb.Evidence) bool {
 var connectionsCounted = premise[directionQuestion]{"ConnectionsCounted", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
 	for _, coverage := range q.Evidence.GetWildcardCoverages() {
 		switch {
-		case !q.UsesFormat5Rules() || !ReliesOnCounts(q.Evidence) || coverage.GetDirection() != q.sample.Direction:
+		case !q.Applies(fact.WildcardCounts) || !ReliesOnCounts(q.Evidence) || coverage.GetDirection() != q.sample.Direction:
 		case coverage.GetSharedLossSwitchId() != "":
 			return q.failUncounted(coverage.GetSharedLossSwitchId(), SharedLossDetail)
 		case !q.areRequestsCounted():
@@ -47,7 +47,7 @@ func (q *directionQuestion) areRequestsCounted() bool {
 // OmitsUnmarkedConnections reports whether sample is of a wildcard's replies that can have other tuples than the traced ones
 // reversed. A backend or a NAT address without a marked request is then unknown, and so are its replies.
 func (a *Analysis) OmitsUnmarkedConnections(sample *Sample) bool {
-	if !a.UsesFormat5Rules() || sample.Direction != pb.Direction_reply || !a.hasWildcard() {
+	if !a.Applies(fact.WildcardCounts) || sample.Direction != pb.Direction_reply || !a.hasWildcard() {
 		return false
 	}
 	return (&directionQuestion{a, sample}).mayHaveUnknownBackends() || slices.ContainsFunc(a.Samples[0].Groups, func(group Group) bool {

@@ -11,7 +11,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// listUnrecordedPremises returns those that a verdict from evidence of the released format would need today.
+// listUnrecordedPremises returns those that a verdict from evidence of format 2 would need today.
 func listUnrecordedPremises(analysis *proof.Analysis, claimed *pb.Verdict) []proof.PremiseName {
 	switch {
 	case claimed.GetOutcome() == pb.Outcome_no_loss:
@@ -22,16 +22,16 @@ func listUnrecordedPremises(analysis *proof.Analysis, claimed *pb.Verdict) []pro
 	return analysis.UnrecordedPremises
 }
 
-// checkReleasedVerdict checks the claims of a verdict from evidence of the released format against computed, which is
+// checkFormat2Verdict checks the claims of a verdict from evidence of format 2 against computed, which is
 // what that evidence proves. Its reasons for unproven packets blame nobody, and are not compared.
-func checkReleasedVerdict(analysis *proof.Analysis, claimed, computed *pb.Verdict) error {
+func checkFormat2Verdict(analysis *proof.Analysis, claimed, computed *pb.Verdict) error {
 	if len(claimed.GetDirections()) != len(computed.GetDirections()) || claimed.GetEndCause() != computed.GetEndCause() ||
 		claimed.GetProbe() != computed.GetProbe() || !proto.Equal(claimed.GetTransitBound(), computed.GetTransitBound()) {
 		return fmt.Errorf("%w: the directions, end_cause, probe or transit_bound differ", ErrUnsupported)
 	}
 	var deciding *pb.DirectionResult
 	for index, direction := range claimed.GetDirections() {
-		if err := checkReleasedDirection(analysis, &analysis.Samples[index], direction, computed.Directions[index]); err != nil {
+		if err := checkFormat2Direction(analysis, &analysis.Samples[index], direction, computed.Directions[index]); err != nil {
 			return fmt.Errorf("%w: %s: %w", ErrUnsupported, direction.GetDirection(), err)
 		}
 		if direction.GetDirection() == claimed.GetDirection() {
@@ -62,7 +62,7 @@ func listLostIDs(analysis *proof.Analysis, sample *proof.Sample, site *pb.LossSi
 	return packetIDs
 }
 
-func checkReleasedDirection(analysis *proof.Analysis, sample *proof.Sample, claimed, computed *pb.DirectionResult) error {
+func checkFormat2Direction(analysis *proof.Analysis, sample *proof.Sample, claimed, computed *pb.DirectionResult) error {
 	var lostCount uint32
 	for _, site := range claimed.GetLossSites() {
 		packetIDs, provenIDs := packetset.Set(site.GetPacketIds()), listLostIDs(analysis, sample, site)
