@@ -13,17 +13,17 @@ import (
 // show that the member does not run, and who has the address.
 
 // checkAddresses asks each sender to check the addresses that an unreachable switch may hold.
-func (t *Tracer) checkAddresses() {
-	if !t.standbyRings.isNeeded || t.phase != marking {
+func (k *linkWatcher) checkAddresses() {
+	if !k.standbyRings.isNeeded || k.phase != marking {
 		return
 	}
-	for _, silent := range t.sessions {
-		if !t.mayBeDown(silent) {
+	for _, silent := range k.sessions {
+		if !k.mayBeDown(silent) {
 			continue
 		}
-		for _, group := range t.plan.GetFailoverGroups() {
+		for _, group := range k.plan.GetFailoverGroups() {
 			if isWatchedGroup(group) && slices.Contains(group.GetSwitchIds(), silent.switchID) {
-				t.checkGroupAddresses(group, silent.switchID)
+				k.checkGroupAddresses(group, silent.switchID)
 			}
 		}
 	}
@@ -31,21 +31,21 @@ func (t *Tracer) checkAddresses() {
 
 // mayBeDown reports whether s is unreachable, or has not given its first answer as promptly as a switch that runs. Only the marks
 // after the first echo can prove a loss, so the check does not wait for timing.answerTimeout.
-func (t *Tracer) mayBeDown(s *session) bool {
+func (k *linkWatcher) mayBeDown(s *session) bool {
 	if s.status != nil || s.state == pb.ArmState_unreachable {
 		return s.state == pb.ArmState_unreachable
 	}
-	if t.config.GetOutage != nil {
-		if duration, _ := t.config.GetOutage(s.switchID); duration > 0 {
+	if k.config.GetOutage != nil {
+		if duration, _ := k.config.GetOutage(s.switchID); duration > 0 {
 			return true
 		}
 	}
-	t.wakeAt(s.stateTime + timing.hintTimeout)
-	return t.now >= s.stateTime+timing.hintTimeout
+	k.wakeAt(s.stateTime + timing.hintTimeout)
+	return k.now >= s.stateTime+timing.hintTimeout
 }
 
-func (t *Tracer) checkGroupAddresses(group *pb.FailoverGroup, silentID string) {
-	for _, sender := range t.sessions {
+func (k *linkWatcher) checkGroupAddresses(group *pb.FailoverGroup, silentID string) {
+	for _, sender := range k.sessions {
 		for _, peer := range sender.status.GetNextSwitchIds() {
 			isRequested := slices.ContainsFunc(sender.addressChecks, func(check *pb.AddressCheck) bool {
 				return check.GetPeer() == peer && check.GetSilentSwitchId() == silentID
@@ -78,26 +78,26 @@ func (s *session) findAddressName(holderID string) string {
 }
 
 // isSilentOnUnderlay reports whether the echoes of a sender show that s does not run. The trace then does not wait for it.
-func (t *Tracer) isSilentOnUnderlay(s *session) bool {
+func (k *linkWatcher) isSilentOnUnderlay(s *session) bool {
 	isSilence := func(period *pb.AddressPeriod) bool {
 		return period.GetSilentSwitchId() == s.switchID && time.Duration(period.GetEnd()-period.GetStart()) >= fact.MinEchoSilence
 	}
-	return t.standbyRings.isNeeded && s.state == pb.ArmState_unreachable && t.hasSession(func(sender *session) bool {
+	return k.standbyRings.isNeeded && s.state == pb.ArmState_unreachable && k.hasSession(func(sender *session) bool {
 		return slices.ContainsFunc(sender.epoch.Watermark().GetAddressPeriods(), isSilence)
 	})
 }
 
 // awaitEchoes makes the verdict wait for the period that covers the packets of group, if they have gone missing on a checked link.
-func (t *Tracer) awaitEchoes(analysis *proof.Analysis, group *proof.Group) {
+func (k *linkWatcher) awaitEchoes(analysis *proof.Analysis, group *proof.Group) {
 	if !group.IsOnLink() || !group.IsPending() {
 		return
 	}
-	sender := t.findSession(group.Site.PreviousSwitchID)
+	sender := k.findSession(group.Site.PreviousSwitchID)
 	if sender == nil || sender.state != pb.ArmState_armed || len(sender.addressChecks) == 0 {
 		return
 	}
 	dueTime := time.Duration(analysis.GetInterval(group.Steps[len(group.Steps)-1]).End.Latest()) + fact.MinEchoSilence + timing.echoMargin
 	if !sender.hasWatermark(dueTime) {
-		t.review.addPending(&proof.Missing{Result: fact.Result{SwitchID: sender.switchID, DueTime: int64(dueTime)}}, false)
+		k.analysis.addPending(&proof.Missing{Result: fact.Result{SwitchID: sender.switchID, DueTime: int64(dueTime)}}, false)
 	}
 }

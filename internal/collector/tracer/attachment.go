@@ -52,7 +52,7 @@ func (t *Tracer) getVerdictAge() int64 {
 // startAttachment continues the period of a verdict that is older than this tracer. Outages do not use the period up.
 func (t *Tracer) startAttachment() {
 	a, period := &t.attachment, t.plan.GetAttachmentPeriod().AsDuration()
-	a.startTime, a.endTime, t.review = t.now, t.now+period, review{}
+	a.startTime, a.endTime, t.analysis = t.now, t.now+period, analysisCache{}
 	t.log.StartAttachment()
 	if !t.config.State.GetDecided() {
 		return
@@ -81,18 +81,18 @@ func (t *Tracer) attach() {
 	t.wakeAt(t.computeAttachmentEnd())
 	isExpired := t.now >= t.computeAttachmentEnd()
 	// An origin that cannot be reached is stopped by the lease of its sampler.
-	if t.ending.closeTime == unset && !t.hasOrigin(func(o *origin) bool { return !o.isClosed && !t.isLongUnreachable(o.session) }) {
-		t.ending.closeTime = t.now
+	if t.termination.closeTime == unset && !t.hasOrigin(func(o *origin) bool { return !o.isClosed && !t.isLongUnreachable(o.session) }) {
+		t.termination.closeTime = t.now
 	}
 	// A hop on the path is waited for: it may hold packets, of which the later hops will make records.
-	isQuiet := t.ending.closeTime != unset && !t.hasSession(func(s *session) bool {
-		return !t.isDrained(s) && !t.isAccountedFor(s) && (s.isOnPath || !t.isLongUnreachable(s))
+	isQuiet := t.termination.closeTime != unset && !t.hasSession(func(s *session) bool {
+		return !t.analyzer.isDrained(s) && !t.isAccountedFor(s) && (s.isOnPath || !t.isLongUnreachable(s))
 	})
-	isReleasable := func(s *session) bool { return isExpired || t.isAccountedFor(s) || (isQuiet && t.isDrained(s)) }
+	isReleasable := func(s *session) bool { return isExpired || t.isAccountedFor(s) || (isQuiet && t.analyzer.isDrained(s)) }
 	for _, s := range t.sessions {
 		// The release takes the place of the first poll, unless a write holds it up.
 		if s.release == nil && (!isReleasable(s) || t.now >= a.startTime+timing.minPollInterval) {
-			s.needs.statusTime = t.computePollTime(s)
+			s.requests.statusTime = t.computePollTime(s)
 		}
 	}
 	if t.wakeAt(a.writeTime + timing.attachInterval); t.isWriting() || (!isQuiet && !isExpired && t.now < a.writeTime+timing.attachInterval) {
@@ -132,7 +132,7 @@ func (t *Tracer) isAttachmentOver() bool {
 // isAccountedFor reports whether the verdict waited for every packet and s has reported on all of them. No other hop
 // is then known to hold a packet for s, and the conditional release checks the rest without a further watermark.
 func (t *Tracer) isAccountedFor(s *session) bool {
-	return t.attachment.expectsNoRecords && t.ending.closeTime != unset && s.status != nil && (!s.isOnPath || t.isCurrent(s)) && !t.awaitsRecovery(s)
+	return t.attachment.expectsNoRecords && t.termination.closeTime != unset && s.status != nil && (!s.isOnPath || t.analyzer.isCurrent(s)) && !t.awaitsRecovery(s)
 }
 
 func (t *Tracer) computePollTime(s *session) time.Duration {
@@ -150,7 +150,7 @@ func (t *Tracer) sendAttachmentRequest(s *session) {
 	case s.release != nil && s.release != s.sent.release:
 		dueTime = t.now
 	case s.release == nil && s.failure == "":
-		dueTime = s.needs.statusTime
+		dueTime = s.requests.statusTime
 	}
 	if s.unansweredSince != unset || s.release != nil {
 		dueTime = min(dueTime, s.computeRetryTime())
@@ -187,7 +187,7 @@ func (t *Tracer) buildRelease(s *session, isExpired bool) *pb.Release {
 func (t *Tracer) resumeAttachment(s *session) {
 	if s.release != nil && !s.isReleased {
 		s.release, s.isOnPath = nil, true
-		t.ending.closeTime, t.attachment.expectsNoRecords = t.now, false
+		t.termination.closeTime, t.attachment.expectsNoRecords = t.now, false
 	}
 }
 

@@ -23,31 +23,37 @@ type silentLink struct {
 	since, liveTime time.Duration
 }
 
+// linkWatcher starts and reads the counters and rings that tell a lost packet from a lost mark.
+type linkWatcher struct {
+	*traceProgress
+	standbyRings standbyRings
+}
+
 // countSilentLinks starts counters on each link whose receiver sees no mark, or no longer does.
-func (t *Tracer) countSilentLinks() {
-	t.findSilentLinks()
-	for _, link := range t.silentLinks {
-		if t.wakeAt(link.since + timing.silentLinkDelay); t.now >= link.since+timing.silentLinkDelay {
-			// A mark proves a loss only if the standbys count too, so they do not wait for a review.
-			t.countSuspectLink(link.sender, link.receiver)
-			t.countLinkStandbys(link.sender, link.receiver.switchID)
+func (k *linkWatcher) countSilentLinks() {
+	k.findSilentLinks()
+	for _, link := range k.silentLinks {
+		if k.wakeAt(link.since + timing.silentLinkDelay); k.now >= link.since+timing.silentLinkDelay {
+			// A mark proves a loss only if the standbys count too, so they do not wait for an analysis.
+			k.countSuspectLink(link.sender, link.receiver)
+			k.countLinkStandbys(link.sender, link.receiver.switchID)
 		}
 		// Only a reading before the link recovers proves a loss, so the first few do not wait for a round.
-		for delay := t.computeFirstProofTime(&link) - link.liveTime; link.liveTime != unset && delay < timing.sparseLossTime; delay *= 2 {
+		for delay := k.computeFirstProofTime(&link) - link.liveTime; link.liveTime != unset && delay < timing.sparseLossTime; delay *= 2 {
 			if !link.receiver.mayHaveWatermark(link.liveTime + delay) {
-				link.receiver.requestWatermark(t.now, link.liveTime+delay, false)
+				link.receiver.requestWatermark(k.now, link.liveTime+delay, false)
 			}
 		}
 		// Telling stripped marks from heavy loss takes readings of both ends at about the same time.
-		if link.hasUnmarkedArrivals() && !t.review.hasStrippedMarks {
+		if link.hasUnmarkedArrivals() && !k.analysis.hasStrippedMarks {
 			dueTime := link.receiver.fetches.time + timing.counterReadInterval<<min(link.receiver.fetches.unansweredCount/2, 4)
-			link.receiver.requestWatermark(t.now, dueTime, false)
-			link.sender.requestWatermark(t.now, dueTime, false)
+			link.receiver.requestWatermark(k.now, dueTime, false)
+			link.sender.requestWatermark(k.now, dueTime, false)
 		}
 	}
-	t.countWildcardLinks()
-	for _, site := range t.review.unverifiedLinks {
-		t.countSuspectLink(t.openSession(site.PreviousSwitchID), t.openSession(site.SwitchID))
+	k.countWildcardLinks()
+	for _, site := range k.analysis.unverifiedLinks {
+		k.countSuspectLink(k.openSession(site.PreviousSwitchID), k.openSession(site.SwitchID))
 	}
 }
 
@@ -55,23 +61,23 @@ func (t *Tracer) countSilentLinks() {
 // have one packet each, and a hop learns nothing from a packet that arrives without its mark. An outage gives
 // that sign only when it is over, so a trace that watches its whole window counts from the start. So does any trace
 // on a link with an agent of protocol 1, which has no flow counters, and any wildcard between agents with hop counters.
-func (t *Tracer) countWildcardLinks() {
-	watchesWindow := t.plan.GetWaitsForLoss() || t.computeMarkingTime(t.plan.GetPacketCap()) >= max(t.plan.GetWindow().AsDuration()/2, 2*timing.sparseLossTime)
-	isWildcard := t.isWildcard()
-	for _, sender := range t.sessions {
+func (k *linkWatcher) countWildcardLinks() {
+	watchesWindow := k.plan.GetWaitsForLoss() || k.computeMarkingTime(k.plan.GetPacketCap()) >= max(k.plan.GetWindow().AsDuration()/2, 2*timing.sparseLossTime)
+	isWildcard := k.isWildcard()
+	for _, sender := range k.sessions {
 		for _, receiverID := range sender.status.GetNextSwitchIds() {
-			receiver := t.openSession(receiverID)
-			countsHops := isWildcard && !t.plan.GetProbe() && sender.status.GetCountsHops() && receiver.status.GetCountsHops()
+			receiver := k.openSession(receiverID)
+			countsHops := isWildcard && !k.plan.GetProbe() && sender.status.GetCountsHops() && receiver.status.GetCountsHops()
 			isWatched := countsHops || (isWildcard && watchesWindow) || min(sender.status.GetProtocolVersion(), receiver.status.GetProtocolVersion()) < 2
-			if receiver.state == pb.ArmState_armed && (isWatched || (isWildcard && t.loss.signTime != unset)) {
+			if receiver.state == pb.ArmState_armed && (isWatched || (isWildcard && k.loss.signTime != unset)) {
 				maxCount := maxRoutineCounterCount
 				if countsHops {
 					// Such a counter takes no rule of the datapath.
 					maxCount = maxCounterCount - maxLinkCounterCount
 				}
-				t.countNewFlows(sender, receiver, sender.listDepartures(t.now, receiverID), maxCount)
+				k.countNewFlows(sender, receiver, sender.listDepartures(k.now, receiverID), maxCount)
 				if isWatched {
-					t.readWatchedLink(sender, receiver)
+					k.readWatchedLink(sender, receiver)
 				}
 			}
 		}
@@ -79,46 +85,46 @@ func (t *Tracer) countWildcardLinks() {
 }
 
 // findSilentLinks compares the statuses of each two neighbours, so it needs no records.
-func (t *Tracer) findSilentLinks() {
-	known := t.silentLinks
-	t.silentLinks = nil
-	for _, sender := range t.sessions {
+func (k *linkWatcher) findSilentLinks() {
+	known := k.silentLinks
+	k.silentLinks = nil
+	for _, sender := range k.sessions {
 		for _, receiverID := range sender.status.GetNextSwitchIds() {
-			receiver := t.openSession(sender.findAddressHolder(receiverID))
+			receiver := k.openSession(sender.findAddressHolder(receiverID))
 			if receiver.state != pb.ArmState_armed || slices.Contains(receiver.status.GetPreviousSwitchIds(), sender.switchID) {
 				continue
 			}
-			link := silentLink{sender, receiver, t.now, unset}
+			link := silentLink{sender, receiver, k.now, unset}
 			if index := slices.IndexFunc(known, func(other silentLink) bool { return other.sender == sender && other.receiver == receiver }); index >= 0 {
 				link = known[index]
 			}
 			if link.liveTime == unset && slices.ContainsFunc(receiver.status.GetLiveCounters(), func(live *pb.Counter) bool { return live.GetPeer() == sender.switchID }) {
-				link.liveTime = t.now
+				link.liveTime = k.now
 			}
-			t.silentLinks = append(t.silentLinks, link)
+			k.silentLinks = append(k.silentLinks, link)
 		}
 	}
 }
 
 // countSuspectLink counts the tuples with which marks have left on a link. Each tuple of a wildcard may have only one mark
 // there, so it also counts those of the parallel links: from the sender to other switches, and to the receiver from others.
-func (t *Tracer) countSuspectLink(sender, receiver *session) {
-	own := sender.listDepartures(t.now, receiver.switchID)
-	if t.countNewFlows(sender, receiver, own, maxCounterCount); !t.isWildcard() {
+func (k *linkWatcher) countSuspectLink(sender, receiver *session) {
+	own := sender.listDepartures(k.now, receiver.switchID)
+	if k.countNewFlows(sender, receiver, own, maxCounterCount); !k.isWildcard() {
 		return
 	}
 	parallel := slices.Clone(sender.status.GetDepartures())
-	for _, other := range t.sessions {
+	for _, other := range k.sessions {
 		if slices.Contains(other.status.GetNextSwitchIds(), receiver.switchID) {
-			parallel = append(parallel, other.listDepartures(t.now, receiver.switchID)...)
+			parallel = append(parallel, other.listDepartures(k.now, receiver.switchID)...)
 		}
 	}
 	isReply := func(departure *pb.Departure) bool {
-		o := t.findMarker(departure.GetPacketId())
+		o := k.findMarker(departure.GetPacketId())
 		return o != nil && o.isReply()
 	}
 	hasReply, hasForward := slices.ContainsFunc(own, isReply), slices.ContainsFunc(own, func(departure *pb.Departure) bool { return !isReply(departure) })
-	t.countNewFlows(sender, receiver, slices.DeleteFunc(parallel, func(departure *pb.Departure) bool {
+	k.countNewFlows(sender, receiver, slices.DeleteFunc(parallel, func(departure *pb.Departure) bool {
 		return isReply(departure) && !hasReply || !isReply(departure) && !hasForward
 	}), maxCounterCount/2)
 }
@@ -138,7 +144,7 @@ func (s *session) listDepartures(now time.Duration, receiverID string) (departur
 
 // countNewFlows adds a pair of counters on the link for each tuple of departures that no counter covers yet, while both
 // ends have fewer than maxCount. A NAT may change the tuple at any time.
-func (t *Tracer) countNewFlows(sender, receiver *session, departures []*pb.Departure, maxCount int) {
+func (k *linkWatcher) countNewFlows(sender, receiver *session, departures []*pb.Departure, maxCount int) {
 	linkCount := 0
 	for _, counter := range receiver.counters {
 		if !counter.GetSent() && counter.GetPeer() == sender.switchID {
@@ -149,7 +155,7 @@ func (t *Tracer) countNewFlows(sender, receiver *session, departures []*pb.Depar
 		if max(len(sender.counters), len(receiver.counters)) >= maxCount || linkCount >= maxLinkCounterCount {
 			return
 		}
-		o := t.findMarker(departure.GetPacketId())
+		o := k.findMarker(departure.GetPacketId())
 		sent, err := flow.TupleFromProto(departure.GetFlow())
 		if o == nil || err != nil {
 			continue
@@ -189,13 +195,13 @@ func (l *silentLink) hasCounter(counters []*pb.Counter, direction pb.Direction) 
 }
 
 // computeFirstProofTime returns when the counters of l can have proven the loss of a packet.
-func (t *Tracer) computeFirstProofTime(l *silentLink) time.Duration {
+func (t *traceContext) computeFirstProofTime(l *silentLink) time.Duration {
 	return l.liveTime + t.getTransitBound() + timing.counterReadInterval
 }
 
 // chooseCounterLimit returns the mark limit that keeps a third of a small sample for the time in which the counters of a
 // silent link are live, and a third for after their first proof. A short sample could end before a link is seen to be silent.
-func (t *Tracer) chooseCounterLimit(direction pb.Direction) uint32 {
+func (t *traceProgress) chooseCounterLimit(direction pb.Direction) uint32 {
 	third, limit := max(1, min(proof.MinSampleCount, t.plan.GetPacketCap())/3), uint32(unlimited)
 	if t.computeMarkingTime(t.plan.GetPacketCap()) < timing.shortSampleTime && !t.hasDelivery(direction) && t.loss.signTime == unset &&
 		!slices.ContainsFunc(t.silentLinks, func(link silentLink) bool { return link.liveTime != unset }) {
@@ -217,7 +223,7 @@ func (t *Tracer) chooseCounterLimit(direction pb.Direction) uint32 {
 }
 
 // countAssuredMarks returns the part of the cap that an origin of direction gets however many packets the others have.
-func (t *Tracer) countAssuredMarks(direction pb.Direction) uint32 {
+func (t *traceContext) countAssuredMarks(direction pb.Direction) uint32 {
 	switch packetCap := t.plan.GetPacketCap(); {
 	case len(t.plan.GetOrigins()) > 1 || direction == pb.Direction_reply:
 		// Any number of origins may share it.

@@ -11,16 +11,16 @@ import (
 // are waited for only once. If those show any other fate, marking resumes.
 
 // endOnDenial stops the first sample of one connection once a hop denies all its packets, and no other hop has a sign of loss.
-func (t *Tracer) endOnDenial() {
-	if !t.hasSession(func(s *session) bool { return s.status.GetDeniesAllPackets() }) {
+func (p *earlyEndPolicy) endOnDenial() {
+	if !p.hasSession(func(s *session) bool { return s.status.GetDeniesAllPackets() }) {
 		return
 	}
-	isFirstSample := t.state.GetWithdrawnOriginCount() == 0 && !t.isFollowingOrigins()
-	isOneConnection := !t.plan.GetProbe() && !t.isWildcard()
-	hasOtherFate := t.loss.hasDelivery || len(t.silentLinks) > 0 || t.review.hasMixedFates ||
-		t.hasSession(func(s *session) bool { return s.status.GetSuspectsLoss() && !s.status.GetDeniesAllPackets() })
+	isFirstSample := p.state.GetWithdrawnOriginCount() == 0 && !p.isFollowingOrigins()
+	isOneConnection := !p.plan.GetProbe() && !p.isWildcard()
+	hasOtherFate := p.loss.hasDelivery || len(p.silentLinks) > 0 || p.analysis.hasMixedFates ||
+		p.hasSession(func(s *session) bool { return s.status.GetSuspectsLoss() && !s.status.GetDeniesAllPackets() })
 	if isFirstSample && isOneConnection && !hasOtherFate {
-		t.proposeStop(pb.EndCause_total_loss)
+		p.proposeStop(pb.EndCause_total_loss)
 	}
 }
 
@@ -39,7 +39,7 @@ func hasMixedFates(analysis *proof.Analysis) bool {
 }
 
 // hasPartialDenial reports whether marking stopped for a total loss before the sample could show a second site, and the loss is not total.
-func (t *Tracer) hasPartialDenial() bool {
-	isShortSample := t.state.GetWithdrawnOriginCount() == 0 && t.review.sampleCounts[pb.Direction_forward] < proof.MinSampleCount
-	return t.ending.stopCause == pb.EndCause_total_loss && isShortSample && t.review.hasMixedFates
+func (p *earlyEndPolicy) hasPartialDenial() bool {
+	isShortSample := p.state.GetWithdrawnOriginCount() == 0 && p.analysis.sampleCounts[pb.Direction_forward] < proof.MinSampleCount
+	return p.termination.stopCause == pb.EndCause_total_loss && isShortSample && p.analysis.hasMixedFates
 }

@@ -30,58 +30,58 @@ type discovery struct {
 }
 
 // planDiscovery returns how many discovery IDs o gets now, and whether its sample may begin.
-func (t *Tracer) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
-	grants, d := t.state.GetGrants(), &o.discovery
+func (g *grantPlanner) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
+	grants, d := g.state.GetGrants(), &o.discovery
 	if slices.ContainsFunc(grants, func(grant *pb.Grant) bool { return int(grant.GetOriginIndex()) == o.index && !fact.IsPathSearch(grant) }) {
 		return 0, true
 	}
-	grantedCount, packetCap := t.countGranted(o, grants), t.plan.GetPacketCap()
+	grantedCount, packetCap := g.countGranted(o, grants), g.plan.GetPacketCap()
 	armsPerTrace, branchCount := !o.session.status.GetArmsAhead(), uint32(0)
 	if armsPerTrace && o.isWildcard {
 		// The window may allow fewer marks than the cap.
-		markCount := uint32(min(float64(packetCap), t.plan.GetMarksPerSecond()*t.plan.GetWindow().AsDuration().Seconds()))
-		branchCount = markCount / wildcardDiscoveryDivisor / uint32(len(t.origins))
+		markCount := uint32(min(float64(packetCap), g.plan.GetMarksPerSecond()*g.plan.GetWindow().AsDuration().Seconds()))
+		branchCount = markCount / wildcardDiscoveryDivisor / uint32(len(g.origins))
 	}
-	canRepeat := grantedCount < min(branchCount+maxDiscoveryCount, 2*packetCap/3) && t.now < t.computeLatestStart()
+	canRepeat := grantedCount < min(branchCount+maxDiscoveryCount, 2*packetCap/3) && g.now < g.computeLatestStart()
 	if grantedCount == 0 {
-		if t.hasSession(t.awaitsHint) && t.now < t.computeLatestStart() {
-			t.wakeAt(t.now + timing.statusPollInterval)
+		if g.hasSession(g.awaitsHint) && g.now < g.computeLatestStart() {
+			g.wakeAt(g.now + timing.statusPollInterval)
 			return 0, false
 		}
-		if !t.decidePreparation(o) {
+		if !g.decidePreparation(o) {
 			return 0, false
 		}
-		return 1, !canRepeat || (!armsPerTrace && !t.hasSession(t.isUnarmedHint) && t.preparation != preparationRunning)
+		return 1, !canRepeat || (!armsPerTrace && !g.hasSession(g.isUnarmedHint) && g.preparation != preparationRunning)
 	}
-	if t.countUnused(o) > 0 {
+	if g.countUnused(o) > 0 {
 		d.useTime = unset
 		return 0, false
 	}
 	if d.useTime == unset {
-		d.useTime, d.windowUsed, d.epoch = t.now, max(d.windowUsed, t.computeDiscoveryTime(o)), o.epoch
+		d.useTime, d.windowUsed, d.epoch = g.now, max(d.windowUsed, g.computeDiscoveryTime(o)), o.epoch
 	}
 	// A switch without records may have seen the damaged marks of another trace.
 	suspectsOwnLoss := func(s *session) bool {
 		return s.status.GetSuspectsLoss() && (s == o.session || len(s.status.GetPreviousSwitchIds()) > 0)
 	}
-	settleTime, isDelivered := d.useTime+t.getTransitBound(), t.hasDelivery(o.GetDirection())
-	if isDelivered || t.hasSession(suspectsOwnLoss) {
+	settleTime, isDelivered := d.useTime+g.getTransitBound(), g.hasDelivery(o.GetDirection())
+	if isDelivered || g.hasSession(suspectsOwnLoss) {
 		settleTime = d.useTime + min(time.Duration(branchCount), 1)*timing.statusPollInterval
-	} else if t.preparation == preparationRunning && len(t.silentLinks) == 0 {
+	} else if g.preparation == preparationRunning && len(g.silentLinks) == 0 {
 		// The transit bound does not limit the time in a hop.
-		settleTime += t.getTransitBound()
+		settleTime += g.getTransitBound()
 	}
-	hasArmedHop := t.hasSession(func(s *session) bool { return s.isOnPath && s != o.session && s.armTime > d.grantTime })
+	hasArmedHop := g.hasSession(func(s *session) bool { return s.isOnPath && s != o.session && s.armTime > d.grantTime })
 	// A slow flow is not searched for branches, because that would use up its window.
-	isFast := d.useTime-d.grantTime <= t.computeMarkingTime(d.packetCount)*3/2+timing.silentLinkDelay
-	switch t.wakeAt(settleTime); {
+	isFast := d.useTime-d.grantTime <= g.computeMarkingTime(d.packetCount)*3/2+timing.silentLinkDelay
+	switch g.wakeAt(settleTime); {
 	case !canRepeat:
 		return 0, true
-	case t.isPathBlocked(o):
+	case g.isPathBlocked(o):
 		return 0, false
 	case hasArmedHop && (!isDelivered || branchCount > 0):
 		return max(1, min(d.packetCount, branchCount-min(branchCount, grantedCount))), false
-	case t.now < settleTime:
+	case g.now < settleTime:
 		return 0, false
 	case isDelivered && isFast && grantedCount < branchCount:
 		return min(3*grantedCount+1, branchCount-grantedCount), false
@@ -90,21 +90,21 @@ func (t *Tracer) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
 }
 
 // grantDiscoveryIDs begins a round of packetCount discovery packets of o.
-func (t *Tracer) grantDiscoveryIDs(grants []*pb.Grant, o *origin, packetCount uint32) []*pb.Grant {
-	o.discovery = discovery{grantTime: t.now, useTime: unset, packetCount: packetCount, idleTime: o.discovery.idleTime}
-	return appendGrants(grants, uint32(o.index), o.epoch, true, packetCount, t.getAllowedIDs(o), 0)
+func (g *grantPlanner) grantDiscoveryIDs(grants []*pb.Grant, o *origin, packetCount uint32) []*pb.Grant {
+	o.discovery = discovery{grantTime: g.now, useTime: unset, packetCount: packetCount, idleTime: o.discovery.idleTime}
+	return appendGrants(grants, uint32(o.index), o.epoch, true, packetCount, g.getAllowedIDs(o), 0)
 }
 
 // awaitsHint reports whether the first status of the hint s is about to come. A cap that has few IDs to spare for
 // discovery also waits for its rule.
-func (t *Tracer) awaitsHint(s *session) bool {
-	if t.plan.GetPacketCap() < 3*maxDiscoveryCount {
-		return t.isUnarmedHint(s) && s.state != pb.ArmState_refused && t.now < t.config.SubmitTime+timing.siblingTimeout
+func (g *grantPlanner) awaitsHint(s *session) bool {
+	if g.plan.GetPacketCap() < 3*maxDiscoveryCount {
+		return g.isUnarmedHint(s) && s.state != pb.ArmState_refused && g.now < g.config.SubmitTime+timing.siblingTimeout
 	}
-	return !s.isOnPath && s.status == nil && s.state == pb.ArmState_arming && t.now < s.stateTime+timing.hintTimeout
+	return !s.isOnPath && s.status == nil && s.state == pb.ArmState_arming && g.now < s.stateTime+timing.hintTimeout
 }
 
 // isUnarmedHint reports whether s may be on the path, and may be armed soon.
-func (t *Tracer) isUnarmedHint(s *session) bool {
-	return !s.isOnPath && (s.state == pb.ArmState_arming || s.state == pb.ArmState_refused || t.isRestarting(s))
+func (g *grantPlanner) isUnarmedHint(s *session) bool {
+	return !s.isOnPath && (s.state == pb.ArmState_arming || s.state == pb.ArmState_refused || g.isRestarting(s))
 }

@@ -38,7 +38,10 @@ type sampleEnds struct {
 	lastMarkTime time.Duration
 }
 
-func (t *Tracer) listPathEnds(analysis *proof.Analysis, sample *proof.Sample) sampleEnds {
+// earlyEndPolicy stops marking once the answer is known, and resumes it if that answer is withdrawn.
+type earlyEndPolicy struct{ *rateModel }
+
+func (t *traceProgress) listPathEnds(analysis *proof.Analysis, sample *proof.Sample) sampleEnds {
 	result := sampleEnds{lastMarkTime: unset}
 	for index := range sample.Groups {
 		group := &sample.Groups[index]
@@ -76,7 +79,7 @@ func (t *Tracer) listPathEnds(analysis *proof.Analysis, sample *proof.Sample) sa
 
 // mayBeDelivered reports whether a last hop may hold the record of the delivery of a packet from markTime. A switch that is
 // down may still forward.
-func (t *Tracer) mayBeDelivered(direction pb.Direction, markTime time.Duration) bool {
+func (t *traceProgress) mayBeDelivered(direction pb.Direction, markTime time.Duration) bool {
 	return t.hasDelivery(direction) && t.hasSession(func(s *session) bool {
 		return s.hasDelivered && !s.isDown && !s.hasWatermark(markTime+t.getTransitBound())
 	})
@@ -106,19 +109,19 @@ type earlyEnd struct {
 }
 
 // findEarlyEnd returns the zero earlyEnd if marking must go on.
-func (t *Tracer) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) {
+func (t *traceProgress) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) {
 	if hasMarkedLoss(analysis.Evidence) {
 		return earlyEnd{pb.EndCause_path_unobservable, true}
 	}
 	isLossExplained, roundTime := true, t.loss.roundTime
 	if t.phase != marking { // The rounds were those of an earlier owner.
-		roundTime = t.ending.closeTime
+		roundTime = t.termination.closeTime
 	}
 	for index := range analysis.Samples {
 		sample := &analysis.Samples[index]
 		ends := t.listPathEnds(analysis, sample)
 		isPaused := t.hasOrigin(func(o *origin) bool { return o.GetDirection() == sample.Direction && o.isPaused() })
-		t.review.linkSuspicions[sample.Direction] = findLinkSuspicion(analysis, sample, ends.ends)
+		t.analysis.linkSuspicions[sample.Direction] = findLinkSuspicion(analysis, sample, ends.ends)
 		isLossExplained = isLossExplained && !hasUnexplainedLoss(analysis, sample.Direction, ends.ends) &&
 			(!isPaused || !hasOverdueElsewhere(analysis, sample.Direction, ends.ends))
 		for _, end := range ends.ends {
@@ -168,44 +171,46 @@ func hasMarkedLoss(summary *pb.Evidence) bool {
 	})
 }
 
-// endEarly stops marking if the review has found the answer and each direction has enough marks.
-func (t *Tracer) endEarly() {
-	if t.review.earlyEnd.cause == pb.EndCause_end_cause_unspecified {
+// endEarly stops marking if the analysis has found the answer and each direction has enough marks.
+func (p *earlyEndPolicy) endEarly() {
+	if p.analysis.earlyEnd.cause == pb.EndCause_end_cause_unspecified {
 		return
 	}
-	isSufficient := !t.isFollowingOrigins()
+	isSufficient := !p.isFollowingOrigins()
 	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
-		isSufficient = t.checkSampleSize(direction) && isSufficient
+		isSufficient = p.checkSampleSize(direction) && isSufficient
 	}
-	if isSufficient || t.review.earlyEnd.isImmediate {
-		t.proposeStop(t.review.earlyEnd.cause)
+	if isSufficient || p.analysis.earlyEnd.isImmediate {
+		p.proposeStop(p.analysis.earlyEnd.cause)
 	}
 }
 
 // isFollowingOrigins reports whether an origin is about to be added.
-func (t *Tracer) isFollowingOrigins() bool { return len(t.newOrigins) > 0 || t.isLookingForNIC() }
+func (p *earlyEndPolicy) isFollowingOrigins() bool {
+	return len(p.newOrigins) > 0 || p.isLookingForNIC()
+}
 
 // checkSampleSize reports whether direction has enough marks to show a second site, or no more can be expected of it.
 // If not, it asks for the status of its samplers when they will have.
-func (t *Tracer) checkSampleSize(direction pb.Direction) bool {
+func (p *earlyEndPolicy) checkSampleSize(direction pb.Direction) bool {
 	var markedCount uint32
 	var rate float64
 	var active []*origin
-	for _, o := range t.origins {
+	for _, o := range p.origins {
 		if o.GetDirection() != direction {
 			continue
 		}
-		discoveryCount := t.countDiscoveryIDs(o)
+		discoveryCount := p.countDiscoveryIDs(o)
 		markedCount += o.sampler.GetMarkedCount() - min(discoveryCount, o.sampler.GetMarkedCount())
-		if !o.isClosed && !o.isStopping && (o.hasMatched || !t.isSlow(o)) {
-			rate, active = rate+t.estimateRate(o), append(active, o)
+		if !o.isClosed && !o.isStopping && (o.hasMatched || !p.isSlow(o)) {
+			rate, active = rate+p.estimateRate(o), append(active, o)
 		}
 	}
-	markedCount = max(markedCount, t.review.sampleCounts[direction])
-	missingCount := proof.MinSampleCount - min(proof.MinSampleCount, markedCount-min(markedCount, t.review.voidCounts[direction]))
+	markedCount = max(markedCount, p.analysis.sampleCounts[direction])
+	missingCount := proof.MinSampleCount - min(proof.MinSampleCount, markedCount-min(markedCount, p.analysis.voidCounts[direction]))
 	if direction == pb.Direction_reply && len(active) > 0 {
-		expectedCount := uint32(min(proof.MinSampleCount, rate*max(t.computeMarkingTime(proof.MinSampleCount), timing.lastingLossTime).Seconds()))
-		if t.hasOrigin(func(o *origin) bool { return !o.isReply() && o.isPaused() && o.isWildcard }) {
+		expectedCount := uint32(min(proof.MinSampleCount, rate*max(p.computeMarkingTime(proof.MinSampleCount), timing.lastingLossTime).Seconds()))
+		if p.hasOrigin(func(o *origin) bool { return !o.isReply() && o.isPaused() && o.isWildcard }) {
 			// The replies of a wildcard are marked in the share of its marked requests.
 			expectedCount = 0
 		}

@@ -2,5 +2,5 @@ package tracer
 
 import "time"
 
-// GetReviewTime returns when t last analyzed its evidence.
-func (t *Tracer) GetReviewTime() time.Duration { return t.review.time }
+// GetAnalysisTime returns when t last analyzed its evidence.
+func (t *Tracer) GetAnalysisTime() time.Duration { return t.analysis.time }

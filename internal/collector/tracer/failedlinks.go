@@ -28,7 +28,7 @@ func hasLinkFailure(analysis *proof.Analysis) bool {
 
 // followDeliveryGaps takes a new gap in the deliveries of s for a sign of loss, even after a false one. After an
 // earlier gap the sample outlasts the margin anyway, but the last probes must wait for their pause.
-func (t *Tracer) followDeliveryGaps(s *session, gapCount uint32) {
+func (t *traceProgress) followDeliveryGaps(s *session, gapCount uint32) {
 	sampleTime := t.computeMarkingTime(t.plan.GetPacketCap())
 	if t.plan.GetTraceReplies() {
 		sampleTime /= 2
@@ -36,7 +36,7 @@ func (t *Tracer) followDeliveryGaps(s *session, gapCount uint32) {
 	startAges := t.state.GetWindowStartAges()
 	mayEndSoon := len(startAges) > 0 &&
 		t.now+t.getTransitBound()+proof.LateArrivalMargin >= t.config.SubmitTime+time.Duration(startAges[0])+min(sampleTime, t.plan.GetWindow().AsDuration())
-	if gapCount > s.deliveryGapCount && t.phase == marking && (mayEndSoon || t.plan.GetProbe()) && !t.review.hasMissingPacket && (t.loss.signTime == unset || t.loss.roundTime >= t.loss.signTime) {
+	if gapCount > s.deliveryGapCount && t.phase == marking && (mayEndSoon || t.plan.GetProbe()) && !t.analysis.hasMissingPacket && (t.loss.signTime == unset || t.loss.roundTime >= t.loss.signTime) {
 		// The gap began more than silentLinkDelay ago.
 		t.loss.signTime = t.now - timing.silentLinkDelay
 	}

@@ -25,12 +25,12 @@ const (
 )
 
 // mayEnterAtSeveralGateways reports whether several planned origins can have packets of the flow at one time.
-func (t *Tracer) mayEnterAtSeveralGateways() bool {
+func (t *rateModel) mayEnterAtSeveralGateways() bool {
 	return len(t.plan.GetOrigins()) > 1 && !t.plan.GetProbe() && t.isWildcard()
 }
 
 // listActiveGateways returns the planned origins that have matched packets, or nil unless there are several.
-func (t *Tracer) listActiveGateways() []*origin {
+func (t *rateModel) listActiveGateways() []*origin {
 	if !t.mayEnterAtSeveralGateways() {
 		return nil
 	}
@@ -42,8 +42,8 @@ func (t *Tracer) listActiveGateways() []*origin {
 }
 
 // getOriginRate returns the rate limit of the sampler of o.
-func (t *Tracer) getOriginRate(o *origin) float64 {
-	maxRate := cmp.Or(t.spread.rates[o.GetDirection()], t.plan.GetMarksPerSecond())
+func (t *rateModel) getOriginRate(o *origin) float64 {
+	maxRate := cmp.Or(t.pacing.rates[o.GetDirection()], t.plan.GetMarksPerSecond())
 	return min(maxRate, t.getBudgetRate(), t.getMarkRate()*t.computeRateFactor(o)) * o.rateShare
 }
 
@@ -53,7 +53,7 @@ func (o *origin) measureMatchRate() float64 {
 }
 
 // balanceGateways divides the rate among the gateways of a flow that has more packets than can be marked.
-func (t *Tracer) balanceGateways() {
+func (t *rateModel) balanceGateways() {
 	if planned := t.origins[:len(t.plan.GetOrigins())]; t.plan.GetProbe() && len(planned) > 1 && t.isSpreadOverWindow() && proof.HasWildcard(planned[0].GetSelector()) {
 		// Each gateway sends probes.
 		for _, o := range planned {
@@ -87,7 +87,7 @@ func (t *Tracer) balanceGateways() {
 }
 
 // isSpreadOverWindow reports whether the rate limit lets the cap last for the window with one first hop for each direction.
-func (t *Tracer) isSpreadOverWindow() bool {
+func (t *rateModel) isSpreadOverWindow() bool {
 	markCount := t.getMarkRate() * t.plan.GetWindow().AsDuration().Seconds()
 	if t.plan.GetTraceReplies() {
 		markCount *= 2
@@ -96,7 +96,7 @@ func (t *Tracer) isSpreadOverWindow() bool {
 }
 
 // hasLastGatewayIDs reports whether o is one of several gateways, and the free IDs are all kept for replies that flow.
-func (t *Tracer) hasLastGatewayIDs(o *origin) bool {
+func (t *rateModel) hasLastGatewayIDs(o *origin) bool {
 	grants := t.state.GetGrants()
 	return slices.Contains(t.listActiveGateways(), o) && t.hasOrigin(func(other *origin) bool { return other.isReply() && other.hasMatched }) &&
 		countFreeIDs(grants, t.plan.GetPacketCap()) <= t.computeReplyReserve(grants)
@@ -104,7 +104,7 @@ func (t *Tracer) hasLastGatewayIDs(o *origin) bool {
 
 // stopGatewaysTogether ends the sample when one gateway has used its last ID. The others would prolong a period in which its
 // packets cannot be marked.
-func (t *Tracer) stopGatewaysTogether() {
+func (t *rateModel) stopGatewaysTogether() {
 	gateways := t.listActiveGateways()
 	if !slices.ContainsFunc(gateways, func(o *origin) bool { return o.closeState == pb.SamplerState_sampler_cap_reached }) {
 		return

@@ -13,35 +13,35 @@ const readOffsetDivisor = 10
 
 // awaitFingerprints keeps the verdict waiting for the answers to the open queries. A watermark from before a query was
 // sent has no answer, whatever its time.
-func (t *Tracer) awaitFingerprints() {
-	for _, s := range t.sessions {
+func (k *linkWatcher) awaitFingerprints() {
+	for _, s := range k.sessions {
 		if answerTime, hasOpenQuery := s.epoch.FindAnswerTime(); hasOpenQuery && s.state == pb.ArmState_armed {
-			t.review.addPending(&proof.Missing{Result: fact.Result{SwitchID: s.switchID, DueTime: int64(max(answerTime, t.now))}}, true)
+			k.analysis.addPending(&proof.Missing{Result: fact.Result{SwitchID: s.switchID, DueTime: int64(max(answerTime, k.now))}}, true)
 		}
 	}
 }
 
 // readWatchedLink reads the sender once the counters have started, and then at long intervals. It reads the receiver just
 // before that, and just over the transit bound after.
-func (t *Tracer) readWatchedLink(sender, receiver *session) {
+func (k *linkWatcher) readWatchedLink(sender, receiver *session) {
 	startTime, leadTime := sender.departureTime+timing.retryDelay, timing.retryDelay/readOffsetDivisor
-	t.readOnce(receiver, startTime-leadTime)
-	t.readOnce(sender, startTime)
-	period := t.getTransitBound() + proof.LateArrivalMargin
-	t.readPeriodically(receiver, period, period-leadTime)
-	t.readPeriodically(sender, period, 0)
-	t.readPeriodically(receiver, period, t.getTransitBound()+timing.clockMargin)
+	k.readOnce(receiver, startTime-leadTime)
+	k.readOnce(sender, startTime)
+	period := k.getTransitBound() + proof.LateArrivalMargin
+	k.readPeriodically(receiver, period, period-leadTime)
+	k.readPeriodically(sender, period, 0)
+	k.readPeriodically(receiver, period, k.getTransitBound()+timing.clockMargin)
 }
 
-func (t *Tracer) readOnce(s *session, dueTime time.Duration) {
+func (k *linkWatcher) readOnce(s *session, dueTime time.Duration) {
 	if s.state == pb.ArmState_armed && !s.mayHaveWatermark(dueTime) {
-		s.requestWatermark(t.now, dueTime, false)
+		s.requestWatermark(k.now, dueTime, false)
 	}
 }
 
 // readPeriodically asks s for a watermark offset after each multiple of period.
-func (t *Tracer) readPeriodically(s *session, period, offset time.Duration) {
+func (k *linkWatcher) readPeriodically(s *session, period, offset time.Duration) {
 	if s.state == pb.ArmState_armed {
-		s.requestWatermark(t.now, (max(0, s.fetches.time)+period-offset)/period*period+offset, false)
+		s.requestWatermark(k.now, (max(0, s.fetches.time)+period-offset)/period*period+offset, false)
 	}
 }

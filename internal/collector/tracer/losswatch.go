@@ -32,27 +32,27 @@ type lossWatch struct {
 	bypassSearchEnds [pb.Direction_reply + 1]time.Duration
 }
 
-func (t *Tracer) hasDelivery(direction pb.Direction) bool {
+func (t *traceProgress) hasDelivery(direction pb.Direction) bool {
 	if direction == pb.Direction_reply {
 		return t.loss.hasReplyDelivery
 	}
 	return t.loss.hasDelivery
 }
 
-func (t *Tracer) noteLossSign(signTime time.Duration) {
+func (t *traceProgress) noteLossSign(signTime time.Duration) {
 	if t.loss.signTime == unset {
 		t.loss.signTime = signTime
 	}
 }
 
 // isWaitingForLoss reports whether the trace spends only the marks that keep its counters aligned.
-func (t *Tracer) isWaitingForLoss() bool {
+func (t *traceProgress) isWaitingForLoss() bool {
 	return t.plan.GetWaitsForLoss() && (t.now >= t.loss.riseTime+timing.lossRiseTimeout || t.countSpareMarks() <= 0)
 }
 
 // countSpareMarks returns how many marks at the full rate leave half of the cap for a whole window. Counts show a short
 // loss only when it is over, and the next may still meet a mark.
-func (t *Tracer) countSpareMarks() float64 {
+func (t *originTable) countSpareMarks() float64 {
 	var markedCount uint32
 	var windowUsed time.Duration
 	for _, o := range t.origins {
@@ -63,7 +63,7 @@ func (t *Tracer) countSpareMarks() float64 {
 
 // computeRateFactor returns by how much o raises its rate to find uncounted links, or after a loss that was over before the
 // full rate began. A direction that loses packets then gets the part of that half of the cap which the counters do not need.
-func (t *Tracer) computeRateFactor(o *origin) float64 {
+func (t *rateModel) computeRateFactor(o *origin) float64 {
 	lossy := t.loss.hasCountedLoss
 	switch {
 	case t.now < t.loss.bypassSearchEnds[o.GetDirection()] && t.isWaitingForLoss() && t.countSpareMarks() > 0:
@@ -77,7 +77,7 @@ func (t *Tracer) computeRateFactor(o *origin) float64 {
 }
 
 // noteMissingPackets follows the packets that the evidence does not show delivered, counted or marked.
-func (t *Tracer) noteMissingPackets(missingCount uint64) {
+func (t *traceProgress) noteMissingPackets(missingCount uint64) {
 	if t.plan.GetWaitsForLoss() && missingCount >= t.loss.missingCount+minRiseCount {
 		if t.loss.riseTime != unset && t.isWaitingForLoss() && t.countSpareMarks() < min(t.plan.GetMarksPerSecond(), float64(t.plan.GetPacketCap())/4) {
 			// The full rate could not be ended before it had used more than the spare marks.
@@ -92,7 +92,7 @@ func (t *Tracer) noteMissingPackets(missingCount uint64) {
 }
 
 // noteBypassedPackets searches until after the next reading of the links, in each direction whose count has risen.
-func (t *Tracer) noteBypassedPackets(counts [pb.Direction_reply + 1]uint64) {
+func (t *traceProgress) noteBypassedPackets(counts [pb.Direction_reply + 1]uint64) {
 	for direction, count := range counts {
 		if count >= t.loss.bypassCounts[direction]+minRiseCount {
 			t.loss.bypassCounts[direction], t.loss.bypassSearchEnds[direction] = count, t.now+t.getTransitBound()+proof.LateArrivalMargin
@@ -128,12 +128,12 @@ func (t *Tracer) watchForLoss() {
 		}
 		t.wakeAt(t.computeNextRoundTime())
 	}
-	if t.isStopUnconfirmed() && t.now >= w.roundTime+timing.minRoundInterval {
+	if t.analyzer.isStopUnconfirmed() && t.now >= w.roundTime+timing.minRoundInterval {
 		w.roundTime = t.now
 	}
 	// No hop gives a sign if every packet vanishes at one that is not armed.
 	if t.hasSession(func(s *session) bool {
-		return t.isRearming(s) && w.signTime == unset && t.now >= max(s.stateTime, w.roundTime)+timing.minRoundInterval
+		return t.grants.isRearming(s) && w.signTime == unset && t.now >= max(s.stateTime, w.roundTime)+timing.minRoundInterval
 	}) {
 		w.roundTime = t.now
 	}
@@ -150,27 +150,27 @@ func (t *Tracer) watchForLoss() {
 
 // computeNextRoundTime returns when all hops are asked next. The first round secures a proof against a reboot, the
 // second comes when the trace could end early, and later ones at growing intervals.
-func (t *Tracer) computeNextRoundTime() time.Duration {
+func (t *rateModel) computeNextRoundTime() time.Duration {
 	w := &t.loss
 	firstTime := w.signTime + t.getTransitBound() + timing.clockMargin
 	if w.roundTime < firstTime {
 		return firstTime
 	}
-	if t.review.time >= w.roundTime && !t.review.hasMissingPacket {
+	if t.analysis.time >= w.roundTime && !t.analysis.hasMissingPacket {
 		// The sign was false, as when packets overtake one another. A hop gives it only once.
 		return w.roundTime + max(timing.sparseLossTime, w.roundTime-w.signTime)
 	}
 	endTime := w.signTime + timing.lastingLossTime + timing.lossGapTime
 	if t.hasOrigin(t.isSparse) {
 		endTime = firstTime + timing.sparseLossTime
-	} else if t.review.earlyEnd.cause != pb.EndCause_end_cause_unspecified {
+	} else if t.analysis.earlyEnd.cause != pb.EndCause_end_cause_unspecified {
 		return w.roundTime + timing.sparseLossTime
 	}
 	return max(endTime, w.roundTime+max(timing.minRoundInterval, (w.roundTime-w.signTime)/5))
 }
 
 // requestRound asks for the watermarks of the latest round, and for the readings of a trace that waits for loss.
-func (t *Tracer) requestRound() {
+func (t *traceProgress) requestRound() {
 	for _, s := range t.sessions {
 		minTime := t.loss.roundTime
 		if s.status.GetHasDelivered() || t.hasOrigin(func(o *origin) bool { return o.session == s && o.hasMatched }) {

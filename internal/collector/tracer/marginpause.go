@@ -50,7 +50,7 @@ func (p *marginPause) getLimit() uint32 {
 	return unlimited
 }
 
-// linkSuspicion is what a review shows about the links of one direction.
+// linkSuspicion is what an analysis shows about the links of one direction.
 type linkSuspicion uint8
 
 const (
@@ -82,36 +82,36 @@ func findLinkSuspicion(analysis *proof.Analysis, sample *proof.Sample, ends []pa
 }
 
 // updateMarginPause starts or ends the pause of o.
-func (t *Tracer) updateMarginPause(o *origin) {
-	p, suspicion := &o.pause, t.review.linkSuspicions[o.GetDirection()]
-	isSilent := t.hasCountedSilentLink(o.GetDirection())
+func (c *samplerController) updateMarginPause(o *origin) {
+	p, suspicion := &o.pause, c.analysis.linkSuspicions[o.GetDirection()]
+	isSilent := c.hasCountedSilentLink(o.GetDirection())
 	switch {
-	case p.state == pauseUnused && (suspicion == awaitedLink || isSilent) && t.gainsFromPause(o):
-		rate := t.estimateRate(o)
-		markedCount := min(o.sampler.GetMarkLimit(), o.sampler.GetMarkedCount()+uint32(rate*(t.now-o.session.statusTime).Seconds()))
-		markLimit := max(markedCount, proof.MinSampleCount+t.countDiscoveryIDs(o))
+	case p.state == pauseUnused && (suspicion == awaitedLink || isSilent) && c.gainsFromPause(o):
+		rate := c.estimateRate(o)
+		markedCount := min(o.sampler.GetMarkLimit(), o.sampler.GetMarkedCount()+uint32(rate*(c.now-o.session.statusTime).Seconds()))
+		markLimit := max(markedCount, proof.MinSampleCount+c.countDiscoveryIDs(o))
 		if suspicion == noSuspectLink {
 			// Only the marks after the start of the counters can be proven lost.
 			markLimit = max(markLimit, markedCount+proof.MinSampleCount-recentMarkCount)
 		}
-		pauseTime := t.now + computeDuration(float64(markLimit-markedCount), rate)
-		endTime := pauseTime + t.getTransitBound() + proof.LateArrivalMargin + timing.answerTimeout
+		pauseTime := c.now + computeDuration(float64(markLimit-markedCount), rate)
+		endTime := pauseTime + c.getTransitBound() + proof.LateArrivalMargin + timing.answerTimeout
 		*p = marginPause{state: pauseActive, markLimit: markLimit, epoch: o.epoch, endTime: endTime, startTime: unset}
 	case p.state == pauseActive:
 		if p.startTime == unset && o.isPaused() {
-			p.startTime = t.now
+			p.startTime = c.now
 		}
-		isInterrupted := o.epoch != p.epoch || t.review.voidCounts[o.GetDirection()] > 0
+		isInterrupted := o.epoch != p.epoch || c.analysis.voidCounts[o.GetDirection()] > 0
 		awaitsProof := suspicion == awaitedLink || (suspicion == noSuspectLink && isSilent)
-		isEnding := t.review.earlyEnd.cause != pb.EndCause_end_cause_unspecified
-		if isInterrupted || t.now >= p.endTime || (!awaitsProof && !isEnding) {
-			p.state, p.endTime = pauseOver, t.now
+		isEnding := c.analysis.earlyEnd.cause != pb.EndCause_end_cause_unspecified
+		if isInterrupted || c.now >= p.endTime || (!awaitsProof && !isEnding) {
+			p.state, p.endTime = pauseOver, c.now
 		}
 	}
 }
 
 // listMarginPauses returns the pauses after which marking went on.
-func (t *Tracer) listMarginPauses() (pauses []*pb.MarginPause) {
+func (t *originTable) listMarginPauses() (pauses []*pb.MarginPause) {
 	for _, o := range t.origins {
 		if p := &o.pause; p.state == pauseOver && p.startTime != unset {
 			pauses = append(pauses, &pb.MarginPause{OriginIndex: uint32(o.index), Time: int64((p.startTime + p.endTime) / 2)})
@@ -121,18 +121,18 @@ func (t *Tracer) listMarginPauses() (pauses []*pb.MarginPause) {
 }
 
 // gainsFromPause reports whether o alone marks its direction, and fills its sample before a loss can have lasted long enough to end it.
-func (t *Tracer) gainsFromPause(o *origin) bool {
-	isAlone := !t.hasOrigin(func(other *origin) bool {
+func (c *samplerController) gainsFromPause(o *origin) bool {
+	isAlone := !c.hasOrigin(func(other *origin) bool {
 		return other != o && other.GetDirection() == o.GetDirection() && other.hasMatched
 	})
-	isFast := computeDuration(proof.MinSampleCount, t.estimateRate(o)) < timing.lastingLossTime-timing.lossGapTime
-	return o.isOpen() && o.hasMatched && isAlone && isFast && !t.plan.GetProbe() && !t.plan.GetWaitsForLoss() && t.state.GetWithdrawnOriginCount() == 0
+	isFast := computeDuration(proof.MinSampleCount, c.estimateRate(o)) < timing.lastingLossTime-timing.lossGapTime
+	return o.isOpen() && o.hasMatched && isAlone && isFast && !c.plan.GetProbe() && !c.plan.GetWaitsForLoss() && c.state.GetWithdrawnOriginCount() == 0
 }
 
 // hasCountedSilentLink reports whether direction has no delivery, and its marks go to a link whose counters are live and have counted nothing.
-func (t *Tracer) hasCountedSilentLink(direction pb.Direction) bool {
-	return !t.hasDelivery(direction) && slices.ContainsFunc(t.silentLinks, func(link silentLink) bool {
-		return link.liveTime != unset && link.hasCounter(link.receiver.counters, direction) && !link.hasUnmarkedArrivals() && !t.awaitsStandbyCounters(&link)
+func (c *samplerController) hasCountedSilentLink(direction pb.Direction) bool {
+	return !c.hasDelivery(direction) && slices.ContainsFunc(c.silentLinks, func(link silentLink) bool {
+		return link.liveTime != unset && link.hasCounter(link.receiver.counters, direction) && !link.hasUnmarkedArrivals() && !c.awaitsStandbyCounters(&link)
 	})
 }
 

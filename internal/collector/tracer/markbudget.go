@@ -43,10 +43,10 @@ type markBudget struct {
 }
 
 // GetMarkDemand returns the demand as of the latest Advance.
-func (t *Tracer) GetMarkDemand() MarkDemand { return t.budget.demand }
+func (t *rateModel) GetMarkDemand() MarkDemand { return t.budget.demand }
 
 // ListMarkedSwitches returns the switches of which GetMarkDemand needs the budget.
-func (t *Tracer) ListMarkedSwitches() (switchIDs []string) {
+func (t *rateModel) ListMarkedSwitches() (switchIDs []string) {
 	knowledge := t.budget.demand.Knowledge
 	if knowledge == NotMarking || knowledge == PathUnknown {
 		return nil
@@ -68,12 +68,12 @@ func (t *Tracer) ListMarkedSwitches() (switchIDs []string) {
 
 // HoldMarking pauses or resumes the samplers from the next Advance on. Their windows do not run meanwhile. Until the path is
 // known, each may still make the one mark that finds it.
-func (t *Tracer) HoldMarking(isHeld bool) { t.budget.isHeld = isHeld }
+func (t *rateModel) HoldMarking(isHeld bool) { t.budget.isHeld = isHeld }
 
 // LimitRate bounds the marks a second of all directions together, from the next Advance on.
-func (t *Tracer) LimitRate(marksPerSecond float64) { t.budget.maxRate = marksPerSecond }
+func (t *rateModel) LimitRate(marksPerSecond float64) { t.budget.maxRate = marksPerSecond }
 
-func (t *Tracer) countDirections() float64 {
+func (t *rateModel) countDirections() float64 {
 	if t.plan.GetTraceReplies() {
 		return 2
 	}
@@ -81,19 +81,19 @@ func (t *Tracer) countDirections() float64 {
 }
 
 // getBudgetRate returns the most marks a second that LimitRate leaves to one direction.
-func (t *Tracer) getBudgetRate() float64 {
+func (t *rateModel) getBudgetRate() float64 {
 	return cmp.Or(t.budget.maxRate, math.Inf(1)) / t.countDirections()
 }
 
 // computeHeldLimit returns the mark limit while HoldMarking applies.
-func (t *Tracer) computeHeldLimit() uint32 {
+func (t *rateModel) computeHeldLimit() uint32 {
 	if t.budget.demand.Knowledge == PathKnown {
 		return 0
 	}
 	return 1
 }
 
-func (t *Tracer) updateMarkDemand() {
+func (t *rateModel) updateMarkDemand() {
 	b, openTime := &t.budget, Never
 	for _, o := range t.origins {
 		if o.isOpen() {

@@ -20,6 +20,12 @@ const maxMoveCount = 16
 // is looked up at that interval, and followed to another switch once a status shows no match for minStaleDuration.
 const idleLookupInterval, minStaleDuration = 3 * time.Second, time.Second
 
+// nicFollower asks the inventory for the switch of a NIC that may have moved.
+type nicFollower struct {
+	*rateModel
+	nextLookupTime time.Duration
+}
+
 // HandleNICLocation reports the switch that the inventory has for the NIC with port, or for that of the first origin if port is empty.
 func (t *Tracer) HandleNICLocation(now time.Duration, port, switchID string) {
 	t.setTime(now)
@@ -38,7 +44,7 @@ func (t *Tracer) HandleNICLocation(now time.Duration, port, switchID string) {
 }
 
 // findLatestOrigin returns the latest origin with the port and the selector of planned, and how many precede it.
-func (t *Tracer) findLatestOrigin(planned *pb.Origin) (latest *origin, moveCount int) {
+func (t *originTable) findLatestOrigin(planned *pb.Origin) (latest *origin, moveCount int) {
 	moveCount = -1
 	for _, o := range t.origins {
 		if proof.IsSameEntry(o.Origin, planned) {
@@ -50,7 +56,7 @@ func (t *Tracer) findLatestOrigin(planned *pb.Origin) (latest *origin, moveCount
 
 // needsSuccessor reports whether moved is to replace an origin of a planned NIC. A sampler that has lost its port is
 // closed for good, so it needs a successor even on its own switch, to which the NIC may return.
-func (t *Tracer) needsSuccessor(moved *pb.Origin) bool {
+func (t *traceProgress) needsSuccessor(moved *pb.Origin) bool {
 	latest, moveCount := t.findLatestOrigin(moved)
 	return moveCount < maxMoveCount && (t.isAwaitingNIC(latest) || t.mayBeEvacuated(latest)) &&
 		(latest.GetSwitchId() != moved.GetSwitchId() || latest.isClosed) &&
@@ -60,13 +66,13 @@ func (t *Tracer) needsSuccessor(moved *pb.Origin) bool {
 }
 
 // mayBeEvacuated reports whether the switch of o cannot report that its NIC has left, or may have kept a stale port.
-func (t *Tracer) mayBeEvacuated(o *origin) bool {
-	return t.ending.stopTime == unset && !o.isClosed && !o.isStopping &&
+func (t *traceProgress) mayBeEvacuated(o *origin) bool {
+	return t.termination.stopTime == unset && !o.isClosed && !o.isStopping &&
 		(o.session.state == pb.ArmState_unreachable || (o.isOpen() && (o.isMisplaced || t.hasOpenSuccessor(o)) && o.session.statusTime >= o.matchTime+minStaleDuration))
 }
 
 // hasOpenSuccessor reports whether a later origin watches the port of o.
-func (t *Tracer) hasOpenSuccessor(o *origin) bool {
+func (t *originTable) hasOpenSuccessor(o *origin) bool {
 	return t.hasOrigin(func(later *origin) bool { return later.isSuccessorOf(o) && later.firstOpenTime != unset })
 }
 
@@ -78,44 +84,44 @@ func (o *origin) isSuccessorOf(earlier *origin) bool {
 
 // isSuperseded reports whether the sampler of o, which may be evacuated, is to stop. The inventory can be ahead of the VM,
 // so a reachable sampler runs until a successor has matched a later packet.
-func (t *Tracer) isSuperseded(o *origin) bool {
+func (f *nicFollower) isSuperseded(o *origin) bool {
 	if o.session.state == pb.ArmState_unreachable {
-		return t.hasOpenSuccessor(o)
+		return f.hasOpenSuccessor(o)
 	}
-	return t.hasOrigin(func(later *origin) bool {
+	return f.hasOrigin(func(later *origin) bool {
 		return later.isSuccessorOf(o) && later.hasMatched && later.matchTime >= o.matchTime
 	})
 }
 
 // hasOpenPredecessor reports whether the forward origin o follows a sampler that still runs, and whose IDs it may need.
-func (t *Tracer) hasOpenPredecessor(o *origin) bool {
+func (t *originTable) hasOpenPredecessor(o *origin) bool {
 	return !o.isReply() && t.hasOrigin(func(earlier *origin) bool {
 		return o.isSuccessorOf(earlier) && !earlier.isClosed && earlier.sampler.GetState() == pb.SamplerState_sampler_open && earlier.session.state == pb.ArmState_armed
 	})
 }
 
 // isDrainedHost reports whether s is on the path only for ports that have moved to other switches.
-func (t *Tracer) isDrainedHost(s *session) bool {
+func (t *originTable) isDrainedHost(s *session) bool {
 	return t.hasOrigin(func(o *origin) bool { return o.session == s }) && !t.hasOrigin(func(o *origin) bool {
 		return o.session == s && (!t.hasOpenSuccessor(o) || (!o.isClosed && !o.isStopping))
 	})
 }
 
 // isAwaitingNIC reports whether o has lost its NIC, or never had it, not too long ago.
-func (t *Tracer) isAwaitingNIC(o *origin) bool {
-	return t.ending.stopTime == unset && !o.isStopping && t.now < o.stateTime+timing.migrationTimeout &&
+func (t *traceProgress) isAwaitingNIC(o *origin) bool {
+	return t.termination.stopTime == unset && !o.isStopping && t.now < o.stateTime+timing.migrationTimeout &&
 		(o.closeState == pb.SamplerState_sampler_port_removed || o.sampler.GetState() == pb.SamplerState_sampler_port_not_found)
 }
 
-func (t *Tracer) lookForNIC() {
-	isLooking := t.isLookingForNIC()
-	for _, o := range t.origins {
+func (f *nicFollower) lookForNIC() {
+	isLooking := f.isLookingForNIC()
+	for _, o := range f.origins {
 		switch {
-		case t.plan.GetOriginVm() == "" || o.isReply():
-		case t.mayBeEvacuated(o):
-			o.isStopping, isLooking = t.isSuperseded(o), true
+		case f.plan.GetOriginVm() == "" || o.isReply():
+		case f.mayBeEvacuated(o):
+			o.isStopping, isLooking = f.isSuperseded(o), true
 		case o.isOpen():
-			isIdle := t.now >= max(o.matchTime, t.nextLookupTime)+idleLookupInterval && !t.isKnownBusy(o)
+			isIdle := f.now >= max(o.matchTime, f.nextLookupTime)+idleLookupInterval && !f.isKnownBusy(o)
 			isLooking = isLooking || isIdle
 			if o.isMisplaced {
 				o.session.pollStatus(minStaleDuration)
@@ -123,20 +129,20 @@ func (t *Tracer) lookForNIC() {
 		}
 	}
 	if isLooking {
-		if t.now >= t.nextLookupTime {
-			t.actions.LookupNIC, t.nextLookupTime = true, t.now+t.computeLookupInterval()
+		if f.now >= f.nextLookupTime {
+			f.actions.LookupNIC, f.nextLookupTime = true, f.now+f.computeLookupInterval()
 		}
-		t.wakeAt(t.nextLookupTime)
+		f.wakeAt(f.nextLookupTime)
 	}
 }
 
 // computeLookupInterval returns the time until the next lookup. It grows with the outage of a first hop that may be evacuated.
-func (t *Tracer) computeLookupInterval() time.Duration {
+func (f *nicFollower) computeLookupInterval() time.Duration {
 	const outageDivisor = 4
 	interval := idleLookupInterval
-	for _, o := range t.origins {
-		if !o.isReply() && (!o.isClosed || t.isAwaitingNIC(o)) {
-			interval = min(interval, o.session.measureOutage(t.now)/outageDivisor)
+	for _, o := range f.origins {
+		if !o.isReply() && (!o.isClosed || f.isAwaitingNIC(o)) {
+			interval = min(interval, o.session.measureOutage(f.now)/outageDivisor)
 		}
 	}
 	return max(interval, timing.lookupInterval)
@@ -145,18 +151,18 @@ func (t *Tracer) computeLookupInterval() time.Duration {
 // isKnownBusy reports whether the flow of o can be presumed to go on without a status: it has used the rate limit so far, its
 // packets are delivered, and no last hop has reported a gap in them. That report can be lost, so the presumption ends in time to
 // follow the NIC within the window.
-func (t *Tracer) isKnownBusy(o *origin) bool {
-	isSampleUniform := !t.plan.GetWaitsForLoss() && !t.plan.GetProbe() && t.isSoleOrigin(o) && t.isSteady(o)
-	mayHaveGap := !t.loss.hasDelivery || t.hasSession(func(s *session) bool {
+func (f *nicFollower) isKnownBusy(o *origin) bool {
+	isSampleUniform := !f.plan.GetWaitsForLoss() && !f.plan.GetProbe() && f.isSoleOrigin(o) && f.isSteady(o)
+	mayHaveGap := !f.loss.hasDelivery || f.hasSession(func(s *session) bool {
 		return s.deliveryGapCount > 0 || (s.hasDelivered && s.state != pb.ArmState_armed)
 	})
-	grantEndTime := o.session.statusTime + computeDuration(float64(t.countUnused(o)), t.estimateRate(o))
-	windowEndTime := o.session.statusTime + t.plan.GetWindow().AsDuration() - o.getWindowUsed()
-	return isSampleUniform && !mayHaveGap && !o.isMisplaced && t.now < min(grantEndTime+timing.unsettledPollInterval, windowEndTime-2*idleLookupInterval)
+	grantEndTime := o.session.statusTime + computeDuration(float64(f.countUnused(o)), f.estimateRate(o))
+	windowEndTime := o.session.statusTime + f.plan.GetWindow().AsDuration() - o.getWindowUsed()
+	return isSampleUniform && !mayHaveGap && !o.isMisplaced && f.now < min(grantEndTime+timing.unsettledPollInterval, windowEndTime-2*idleLookupInterval)
 }
 
 // isLookingForNIC reports whether the latest origin of a selector at a planned NIC awaits that NIC.
-func (t *Tracer) isLookingForNIC() bool {
+func (t *traceProgress) isLookingForNIC() bool {
 	return t.plan.GetOriginVm() != "" && t.hasOrigin(func(o *origin) bool {
 		if o.isReply() || !t.isAwaitingNIC(o) {
 			return false

@@ -77,8 +77,8 @@ type network struct {
 	markCount, messageCount, ruleCount int
 	packetCount                        uint32
 	epochCount                         uint64
-	// reviewTimes has the times at which the tracer analyzed its evidence.
-	reviewTimes []time.Duration
+	// analysisTimes has the times at which the tracer analyzed its evidence.
+	analysisTimes []time.Duration
 	// lookupTimes has the times at which it asked for the switch of the NIC.
 	lookupTimes []time.Duration
 }
@@ -254,8 +254,8 @@ func (n *network) advance() {
 		return
 	}
 	actions := n.tracer.Advance(n.now)
-	if n.tracer.GetReviewTime() == n.now && !slices.Contains(n.reviewTimes, n.now) {
-		n.reviewTimes = append(n.reviewTimes, n.now)
+	if n.tracer.GetAnalysisTime() == n.now && !slices.Contains(n.analysisTimes, n.now) {
+		n.analysisTimes = append(n.analysisTimes, n.now)
 	}
 	if actions.LookupNIC {
 		n.lookupTimes = append(n.lookupTimes, n.now)

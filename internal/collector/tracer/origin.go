@@ -47,8 +47,18 @@ type origin struct {
 	discovery discovery
 }
 
+// originTable has the origins of a trace.
+type originTable struct {
+	hopTable
+	origins []*origin
+	// newOrigins await their write to the store.
+	newOrigins []*pb.Origin
+	// hasOmittedOrigins is set once a limit has left replies unwatched.
+	hasOmittedOrigins bool
+}
+
 // adoptOrigins creates the origins of the plan and the state that the tracer does not have yet.
-func (t *Tracer) adoptOrigins() {
+func (t *traceProgress) adoptOrigins() {
 	planned, added := t.plan.GetOrigins(), t.state.GetAddedOrigins()
 	for _, message := range slices.Concat(planned, added)[len(t.origins):] {
 		if !message.GetIsPredicted() {
@@ -103,7 +113,7 @@ func (o *origin) update(now time.Duration) {
 }
 
 // isWildcard reports whether the traced flow has several connections.
-func (t *Tracer) isWildcard() bool { return t.origins[0].isWildcard }
+func (t *originTable) isWildcard() bool { return t.origins[0].isWildcard }
 
 func (o *origin) isOpen() bool {
 	return !o.isClosed && !o.isStopping && o.sampler.GetState() == pb.SamplerState_sampler_open
@@ -114,15 +124,15 @@ func (o *origin) isReply() bool { return o.GetDirection() == pb.Direction_reply 
 func (o *origin) getWindowUsed() time.Duration { return time.Duration(o.sampler.GetWindowUsed()) }
 
 // findMarker returns the origin that packetID was granted to, or nil.
-func (t *Tracer) findMarker(packetID uint32) *origin {
+func (t *originTable) findMarker(packetID uint32) *origin {
 	if grant := fact.FindGrant(t.state.GetGrants(), int(packetID)); grant != nil {
 		return t.origins[grant.GetOriginIndex()]
 	}
 	return nil
 }
 
-// isHopeless reports whether the trace has waited long enough for o, which is not open.
-func (t *Tracer) isHopeless(o *origin) bool {
+// hasOpenTimedOut reports whether the trace has waited long enough for o, which is not open.
+func (t *originTable) hasOpenTimedOut(o *origin) bool {
 	switch state := o.sampler.GetState(); {
 	case state == pb.SamplerState_sampler_port_not_found:
 		return t.now >= o.stateTime+timing.migrationTimeout || t.hasOrigin(func(later *origin) bool { return later.index > o.index && proof.IsSameEntry(later.Origin, o.Origin) })
@@ -138,76 +148,26 @@ func (t *Tracer) isHopeless(o *origin) bool {
 }
 
 // hasEnded reports whether o will mark no further packet that the trace waits for.
-func (t *Tracer) hasEnded(o *origin) bool {
+func (t *originTable) hasEnded(o *origin) bool {
 	state := o.session.state
 	return o.isClosed || (o.isStopping && (o.session.isDown || o.isUnusedPrediction() || state == pb.ArmState_refused ||
 		(state == pb.ArmState_unreachable && t.countGranted(o, t.state.GetGrants()) == 0)))
 }
 
 // awaitsLastMarks reports whether o has closed and the watermark that accounts for its IDs is on its way.
-func (t *Tracer) awaitsLastMarks(o *origin) bool {
+func (t *originTable) awaitsLastMarks(o *origin) bool {
 	return fact.IsClosed(o.sampler.GetState()) && o.session.state == pb.ArmState_armed && slices.ContainsFunc(t.state.GetGrants(), o.holds) &&
 		!fact.IsClosed(fact.FindSampler(o.session.epoch.Watermark().GetSamplers(), o.index).GetState())
 }
 
-// getMarkRate returns the rate limit of the samplers. A trace that waits for loss spends a third of its cap on keeping
-// the counts aligned.
-func (t *Tracer) getMarkRate() float64 {
-	rate := t.plan.GetMarksPerSecond()
-	if !t.isWaitingForLoss() {
-		return rate
-	}
-	alignmentRate := float64(t.plan.GetPacketCap()) / 3 / t.plan.GetWindow().AsDuration().Seconds()
-	if t.plan.GetTraceReplies() {
-		alignmentRate /= 2
-	}
-	return min(rate, alignmentRate)
-}
-
-// measureRate returns the marks that o has made in a second, or the rate limit before it has run.
-func (t *Tracer) measureRate(o *origin) float64 {
-	if windowUsed := o.getWindowUsed(); windowUsed > 0 && !t.plan.GetWaitsForLoss() {
-		return min(t.getOriginRate(o), float64(o.sampler.GetMarkedCount()+1)/windowUsed.Seconds())
-	}
-	return t.getOriginRate(o)
-}
-
-// measureGroupRate sums the rates of o and of the origins that share its rate limit, such as the replies of a wildcard's
-// connections behind a source NAT. Origins that follow deliveries divide the rate of the forward marks among them.
-func (t *Tracer) measureGroupRate(o *origin) (rate float64) {
-	for _, other := range t.origins {
-		sharesLimit := other.session == o.session || (o.GetFollowsDeliveries() && other.GetFollowsDeliveries())
-		if other == o || (sharesLimit && other.GetDirection() == o.GetDirection() && other.hasMatched && other.isOpen()) {
-			rate += t.measureRate(other)
-		}
-	}
-	return rate
-}
-
-// estimateRate returns the marks that o makes in a second.
-func (t *Tracer) estimateRate(o *origin) float64 {
-	if groupRate := t.measureGroupRate(o); groupRate > t.getMarkRate() {
-		return t.measureRate(o) * t.getMarkRate() / groupRate
-	}
-	return t.measureRate(o)
-}
-
-// isSlow reports whether o has watched its flow for idleReplyTime, and its group marks at under half of the rate limit.
-func (t *Tracer) isSlow(o *origin) bool {
-	return o.getWindowUsed() >= timing.idleReplyTime && (!o.hasMatched || t.measureGroupRate(o) < t.getOriginRate(o)/2)
-}
-
 // isOneOfManyConnections reports whether o marks the replies of one connection of a wildcard.
-func (t *Tracer) isOneOfManyConnections(o *origin) bool {
+func (t *originTable) isOneOfManyConnections(o *origin) bool {
 	return o.isReply() && t.isWildcard() && !o.isWildcard
 }
 
-// isSparse reports whether o marks forward packets, but few.
-func (t *Tracer) isSparse(o *origin) bool { return !o.isReply() && o.hasMatched && t.isSlow(o) }
-
 // hasRunOutOfRequests reports whether o, the one origin of a wildcard's replies, has stopped using its IDs after the forward
 // sample. It marks replies only in the share of the marked requests, and its counters would run on beyond its period.
-func (t *Tracer) hasRunOutOfRequests(o *origin) bool {
+func (t *originTable) hasRunOutOfRequests(o *origin) bool {
 	const idleIntervalCount = 4
 	if !o.GetFollowsDeliveries() || !o.isWildcard || o.sampler.GetMarkedCount() == 0 || t.hasManyReplyPorts() {
 		return false
@@ -221,4 +181,8 @@ func (t *Tracer) hasRunOutOfRequests(o *origin) bool {
 		o.session.requestStatus(idleTime)
 	}
 	return o.session.statusTime >= idleTime
+}
+
+func (t *originTable) hasOrigin(isMatch func(*origin) bool) bool {
+	return slices.ContainsFunc(t.origins, isMatch)
 }

@@ -28,7 +28,7 @@ func ShiftPeriods(periods []*pb.Interval, offset time.Duration) (shifted []*pb.I
 }
 
 // adoptOutages takes the stored outages, and adds each time since the last write in which no collector is known to have been live.
-func (t *Tracer) adoptOutages() {
+func (t *traceProgress) adoptOutages() {
 	state, limit := t.config.State, t.now
 	t.outages = ShiftPeriods(state.GetOutageAges(), t.config.SubmitTime)
 	if !state.GetDecided() {
@@ -46,15 +46,17 @@ func (t *Tracer) adoptOutages() {
 }
 
 // noteOutage records that the trace has not been served since startTime, and reports whether that is long enough to count.
-func (t *Tracer) noteOutage(startTime time.Duration) bool { return t.addOutage(startTime, t.now) }
+func (t *traceProgress) noteOutage(startTime time.Duration) bool {
+	return t.addOutage(startTime, t.now)
+}
 
-func (t *Tracer) addOutage(startTime, endTime time.Duration) bool {
+func (t *traceProgress) addOutage(startTime, endTime time.Duration) bool {
 	if endTime-startTime < timing.minOutage {
 		return false
 	}
 	t.outages = append(t.outages[max(0, len(t.outages)+1-maxOutageCount):], &pb.Interval{Start: int64(startTime), End: int64(endTime)})
-	t.ending.dueTime = max(t.ending.dueTime, t.now+timing.takeoverTime)
-	t.review.noteChange(moderateChange)
+	t.termination.dueTime = max(t.termination.dueTime, t.now+timing.takeoverTime)
+	t.analysis.noteChange(moderateChange)
 	if a := &t.attachment; a.startTime != unset && startTime < a.endTime {
 		// Outages can overlap.
 		a.endTime, a.outageEndTime = a.endTime+endTime-max(startTime, a.startTime, a.outageEndTime), endTime
@@ -64,15 +66,15 @@ func (t *Tracer) addOutage(startTime, endTime time.Duration) bool {
 
 // noteStartDelay records t.startDelay as the first outage once an origin has answered. If none does, an earlier start
 // would not have got a sample either.
-func (t *Tracer) noteStartDelay() {
+func (t *traceProgress) noteStartDelay() {
 	if t.startDelay != nil && len(t.outages) == 0 && t.hasOrigin(func(o *origin) bool { return o.session.status != nil }) {
 		t.outages = []*pb.Interval{t.startDelay}
-		t.review.noteChange(moderateChange)
+		t.analysis.noteChange(moderateChange)
 	}
 }
 
 // endLocalFailure records the time in which the collector could not connect to s, once it can.
-func (t *Tracer) endLocalFailure(s *session) {
+func (t *traceProgress) endLocalFailure(s *session) {
 	if s.localFailureTime != unset && s.isOnPath {
 		t.noteOutage(s.localFailureTime)
 	}
@@ -80,7 +82,7 @@ func (t *Tracer) endLocalFailure(s *session) {
 }
 
 // measureOutagesSince returns how much of the time since startTime lies in an outage.
-func (t *Tracer) measureOutagesSince(startTime time.Duration) (total time.Duration) {
+func (t *traceProgress) measureOutagesSince(startTime time.Duration) (total time.Duration) {
 	for _, outage := range t.outages {
 		endTime := time.Duration(outage.GetEnd())
 		total += max(0, endTime-max(startTime, time.Duration(outage.GetStart())))

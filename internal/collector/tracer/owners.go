@@ -7,7 +7,7 @@ import (
 )
 
 // The plan has no port for an address of a prefix or of a backend, so the inventory is asked about the ports at which
-// packets end. Reviews presume a port to be right until it answers. The verdict does not.
+// packets end. Analyses presume a port to be right until it answers. The verdict does not.
 
 // ownerLookupTimeout is for how long a verdict that is due waits for the answer.
 const ownerLookupTimeout = time.Second
@@ -24,7 +24,7 @@ func (t *Tracer) HandleOwners(now time.Duration, entries []*pb.PortAddress) {
 	t.setTime(now)
 	t.log.Owners.AddAnswers(entries)
 	t.ownerLookup = ownerLookup{}
-	t.review.noteChange(moderateChange)
+	t.analysis.noteChange(moderateChange)
 }
 
 // lookUpOwners asks about the ports that the latest summary could not judge.

@@ -26,91 +26,78 @@ const (
 	allHints
 )
 
-func (t *Tracer) findSession(switchID string) *session { return t.sessionsByID[switchID] }
-
-// openSession returns the session for switchID, which subscribes if it is new. Beyond maxHopCount it returns one that
-// nothing is sent to.
-func (t *Tracer) openSession(switchID string) *session {
-	s := t.findSession(switchID)
-	if s == nil {
-		if s = newSession(switchID, t.now); len(t.sessions) < maxHopCount {
-			t.sessions, t.sessionsByID[switchID] = append(t.sessions, s), s
-			s.isHint = slices.Contains(t.plan.GetHintSwitchIds(), switchID)
-		}
-	}
-	return s
-}
-
-// addToPath notes that a packet has passed between switchID and a neighbour.
-func (t *Tracer) addToPath(switchID string, isReceiver bool) {
-	s := t.openSession(switchID)
-	s.isOnPath, s.isAddressed = true, s.isAddressed || isReceiver
+// pathFollower opens a session with each switch that the packets reach, or may reach.
+type pathFollower struct {
+	*traceProgress
+	// The log's events up to eventCount have been acted on.
+	eventCount  int
+	openedHints hintSet
 }
 
 // followStatus follows the packets that a status of s tells of. Statuses overtake a backlog of records.
-func (t *Tracer) followStatus(s *session, status *pb.HopStatus) {
+func (f *pathFollower) followStatus(s *session, status *pb.HopStatus) {
 	s.isOnPath = s.isOnPath || status.GetHasDelivered() || status.GetSuspectsLoss() || len(status.GetNextSwitchIds())+len(status.GetPreviousSwitchIds()) > 0
 	for _, switchID := range status.GetNextSwitchIds() {
-		t.addToPath(switchID, true)
-		t.addToPath(s.findAddressHolder(switchID), true)
+		f.addToPath(switchID, true)
+		f.addToPath(s.findAddressHolder(switchID), true)
 	}
 	for _, switchID := range status.GetPreviousSwitchIds() {
-		t.addToPath(switchID, false)
+		f.addToPath(switchID, false)
 	}
 	s.hasForwarded, s.hasDelivered = s.hasForwarded || len(status.GetNextSwitchIds()) > 0, s.hasDelivered || status.GetHasDelivered()
-	t.loss.hasDelivery = t.loss.hasDelivery || status.GetHasDelivered()
-	t.followDeliveries(s, status.GetDeliveries())
-	t.followDeliveryGaps(s, status.GetDeliveryGapCount())
-	if status.GetSuspectsLoss() && !t.hasSkippedIDs() {
-		t.noteLossSign(t.now)
+	f.loss.hasDelivery = f.loss.hasDelivery || status.GetHasDelivered()
+	f.followDeliveries(s, status.GetDeliveries())
+	f.followDeliveryGaps(s, status.GetDeliveryGapCount())
+	if status.GetSuspectsLoss() && !f.hasSkippedIDs() {
+		f.noteLossSign(f.now)
 	}
 }
 
 // followRecords follows the packets of each new event.
-func (t *Tracer) followRecords() {
-	events := t.log.Events()
-	for _, event := range events[t.eventCount:] {
+func (f *pathFollower) followRecords() {
+	events := f.log.Events()
+	for _, event := range events[f.eventCount:] {
 		switch {
 		case event.GetKind() == pb.EventKind_error || event.GetMarkMissing():
 			// The peer can have no record of packets without a mark, and may be outside the cloud.
-			t.noteLossSign(t.now)
+			f.noteLossSign(f.now)
 		case proof.IsTunnel(event.GetLink()):
-			t.addToPath(event.GetPeer(), event.GetKind() == pb.EventKind_leave)
+			f.addToPath(event.GetPeer(), event.GetKind() == pb.EventKind_leave)
 		case proof.IsDelivery(event):
-			t.loss.hasDelivery = true
+			f.loss.hasDelivery = true
 		}
 	}
-	t.eventCount = len(events)
+	f.eventCount = len(events)
 }
 
 // openHints arms the likely path while the first hop's sampler is being installed. It leaves out the unlikely hints and those
 // that are known to have a standing rule, until packets go missing and they may have seen them.
-func (t *Tracer) openHints() {
-	hintIDs, needsAll := t.plan.GetHintSwitchIds(), t.review.needsHints
+func (f *pathFollower) openHints() {
+	hintIDs, needsAll := f.plan.GetHintSwitchIds(), f.analysis.needsHints
 	switch {
-	case t.openedHints == allHints:
+	case f.openedHints == allHints:
 		return
 	case needsAll:
-		t.openedHints = allHints
-	case t.openedHints == likelyHints || (t.config.IsArmedAhead != nil && len(t.state.GetGrants()) > 0):
+		f.openedHints = allHints
+	case f.openedHints == likelyHints || (f.config.IsArmedAhead != nil && len(f.state.GetGrants()) > 0):
 		return
-	case !t.hasOrigin(func(o *origin) bool { return t.getSharedOutage(o.session) == 0 }):
+	case !f.hasOrigin(func(o *origin) bool { return f.getSharedOutage(o.session) == 0 }):
 		// No packet can be marked yet.
 		return
 	default:
-		t.openedHints, hintIDs = likelyHints, hintIDs[:min(len(hintIDs), likelyHintCount)]
+		f.openedHints, hintIDs = likelyHints, hintIDs[:min(len(hintIDs), likelyHintCount)]
 	}
 	for _, switchID := range hintIDs {
 		// A hint without a session counts as arming, which withholds every claim that needs its evidence.
-		if len(t.sessions) < maxHintCount && t.findSession(switchID) == nil && (needsAll || t.config.IsArmedAhead == nil || !t.config.IsArmedAhead(switchID)) {
-			t.openSession(switchID)
+		if len(f.sessions) < maxHintCount && f.findSession(switchID) == nil && (needsAll || f.config.IsArmedAhead == nil || !f.config.IsArmedAhead(switchID)) {
+			f.openSession(switchID)
 		}
 	}
 }
 
-// updateSession derives the state of s, and clears its needs.
+// updateSession derives the state of s, and clears its requests.
 func (t *Tracer) updateSession(s *session) {
-	s.needs = noNeeds
+	s.requests = noRequests
 	if t.config.GetAllowance != nil && (s.unansweredSince != unset || s.fetches.unansweredCount > 0) {
 		// Requests must still be repeated within the attachment period.
 		s.allowance = min(t.config.GetAllowance(s.switchID), max(0, t.computeAttachmentEnd()-t.now)/4)
@@ -121,29 +108,29 @@ func (t *Tracer) updateSession(s *session) {
 	}
 	if state := s.deriveState(t.now); state != s.state {
 		s.state, s.stateTime = state, t.now
-		t.review.noteChange(t.classifyStateChange(s))
+		t.analysis.noteChange(t.analyzer.classifyStateChange(s))
 	}
 	s.isReachedByOthers = s.state == pb.ArmState_unreachable && (s.isReachedByOthers || t.isCutOff(s))
 	s.sharedOutage, s.isDown = 0, false
 	if s.state == pb.ArmState_unreachable && t.config.GetOutage != nil {
 		s.sharedOutage, s.isDown = t.config.GetOutage(s.switchID)
 	}
-	s.isDown = s.isDown || t.isSilentOnUnderlay(s)
+	s.isDown = s.isDown || t.links.isSilentOnUnderlay(s)
 	if s.agentEndTime != unset {
 		s.agentEndTime = min(s.agentEndTime, t.now-s.measureOutage(t.now))
 	}
 }
 
 // getSharedOutage returns for how long all collectors have failed to reach s, which need not have been asked yet.
-func (t *Tracer) getSharedOutage(s *session) (duration time.Duration) {
-	if t.config.GetOutage != nil {
-		duration, _ = t.config.GetOutage(s.switchID)
+func (f *pathFollower) getSharedOutage(s *session) (duration time.Duration) {
+	if f.config.GetOutage != nil {
+		duration, _ = f.config.GetOutage(s.switchID)
 	}
 	return duration
 }
 
 // describeHops returns the state of each switch of the path, and of each hint.
-func (t *Tracer) describeHops() []*pb.HopEvidence {
+func (t *originTable) describeHops() []*pb.HopEvidence {
 	hops := make([]*pb.HopEvidence, 0, len(t.sessions))
 	for _, s := range t.sessions {
 		hop := &pb.HopEvidence{

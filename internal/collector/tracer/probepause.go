@@ -11,10 +11,10 @@ import (
 const wildcardProbeDivisor = 5
 
 // computeProbeLimit returns how many probes o sends before the pause, or unlimited if it has none to keep.
-func (t *Tracer) computeProbeLimit(o *origin) uint32 {
-	probeCount := uint32(min(t.getOriginRate(o)*t.plan.GetWindow().AsDuration().Seconds(), float64(t.plan.GetPacketCap())))
-	if t.hasFinalGrant(o) {
-		probeCount = min(probeCount, sumGrants(t.state.GetGrants(), o.holds))
+func (c *samplerController) computeProbeLimit(o *origin) uint32 {
+	probeCount := uint32(min(c.getOriginRate(o)*c.plan.GetWindow().AsDuration().Seconds(), float64(c.plan.GetPacketCap())))
+	if c.hasFinalGrant(o) {
+		probeCount = min(probeCount, sumGrants(c.state.GetGrants(), o.holds))
 	}
 	heldCount := uint32(evidence.ResumedProbeCount)
 	if o.isWildcard {
@@ -27,25 +27,25 @@ func (t *Tracer) computeProbeLimit(o *origin) uint32 {
 }
 
 // updateProbePause reports whether the samplers keep their last probes now.
-func (t *Tracer) updateProbePause() bool {
-	if !t.plan.GetProbe() || t.loss.signTime == unset {
+func (c *samplerController) updateProbePause() bool {
+	if !c.plan.GetProbe() || c.loss.signTime == unset {
 		return false
 	}
-	if t.probePauseTime == unset && !t.hasOrigin(func(o *origin) bool {
-		return o.isOpen() && t.countUnused(o) > 0 && o.sampler.GetMarkedCount() < o.sampler.GetMarkLimit()
-	}) && t.hasOrigin(func(o *origin) bool { return o.isOpen() && o.sampler.GetMarkedCount() >= t.computeProbeLimit(o) }) {
-		t.probePauseTime = t.now
+	if c.probePauseTime == unset && !c.hasOrigin(func(o *origin) bool {
+		return o.isOpen() && c.countUnused(o) > 0 && o.sampler.GetMarkedCount() < o.sampler.GetMarkLimit()
+	}) && c.hasOrigin(func(o *origin) bool { return o.isOpen() && o.sampler.GetMarkedCount() >= c.computeProbeLimit(o) }) {
+		c.probePauseTime = c.now
 	}
 	var duration time.Duration
-	switch firstRoundTime := t.loss.signTime + t.getTransitBound() + timing.clockMargin; {
-	case t.review.probePauseDuration > 0:
-		duration = t.review.probePauseDuration + timing.clockMargin
-	case t.review.time <= firstRoundTime:
+	switch firstRoundTime := c.loss.signTime + c.getTransitBound() + timing.clockMargin; {
+	case c.analysis.probePauseDuration > 0:
+		duration = c.analysis.probePauseDuration + timing.clockMargin
+	case c.analysis.time <= firstRoundTime:
 		// The first round will show whether a queue is the cause.
-		duration = t.getTransitBound() + timing.answerTimeout
+		duration = c.getTransitBound() + timing.answerTimeout
 	default:
 		return false
 	}
-	t.wakeAt(t.probePauseTime + duration)
-	return t.probePauseTime == unset || t.now < t.probePauseTime+duration
+	c.wakeAt(c.probePauseTime + duration)
+	return c.probePauseTime == unset || c.now < c.probePauseTime+duration
 }

@@ -14,12 +14,12 @@ import (
 
 // lacksProbeProtocol reports whether the trace has probes, and status, which may be nil, lacks their tunnel header. A refusal
 // states no capabilities.
-func (t *Tracer) lacksProbeProtocol(status *pb.HopStatus) bool {
+func (t *originTable) lacksProbeProtocol(status *pb.HopStatus) bool {
 	return t.plan.GetProbe() && status != nil && status.GetState() != pb.ArmState_refused && !status.GetAcceptsProbeProtocol()
 }
 
 // refuseProbesInStatus returns status, or a copy with refused samplers.
-func (t *Tracer) refuseProbesInStatus(status *pb.HopStatus) *pb.HopStatus {
+func (t *originTable) refuseProbesInStatus(status *pb.HopStatus) *pb.HopStatus {
 	if t.lacksProbeProtocol(status) {
 		status = proto.CloneOf(status)
 		t.refuseProbeSamplers(status.GetSamplers())
@@ -28,7 +28,7 @@ func (t *Tracer) refuseProbesInStatus(status *pb.HopStatus) *pb.HopStatus {
 }
 
 // refuseProbesInBatch does the same for the watermark of batch, which s has sent.
-func (t *Tracer) refuseProbesInBatch(s *session, batch *pb.RecordBatch) *pb.RecordBatch {
+func (t *originTable) refuseProbesInBatch(s *session, batch *pb.RecordBatch) *pb.RecordBatch {
 	if t.lacksProbeProtocol(s.status) && batch.GetWatermark() != nil {
 		batch = proto.CloneOf(batch)
 		t.refuseProbeSamplers(batch.GetWatermark().GetSamplers())
@@ -37,7 +37,7 @@ func (t *Tracer) refuseProbesInBatch(s *session, batch *pb.RecordBatch) *pb.Reco
 }
 
 // refuseProbeSamplers leaves out a sampler with a refusal of its own, and one that has a grant from an earlier collector.
-func (t *Tracer) refuseProbeSamplers(samplers []*pb.SamplerStatus) {
+func (t *originTable) refuseProbeSamplers(samplers []*pb.SamplerStatus) {
 	for _, sampler := range samplers {
 		isOrigin := sampler.GetSamplerId() < uint64(len(t.origins))
 		hasGrant := slices.ContainsFunc(t.state.GetGrants(), func(grant *pb.Grant) bool { return uint64(grant.GetOriginIndex()) == sampler.GetSamplerId() })

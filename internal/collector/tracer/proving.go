@@ -8,85 +8,87 @@ import (
 )
 
 // requestEvidence states the watermarks that the trace needs.
-func (t *Tracer) requestEvidence() {
-	t.countStandbys()
-	if t.phase == marking {
-		if t.requestRound(); t.isStopUnconfirmed() {
-			t.requestPremises()
+func (a *evidenceAnalyzer) requestEvidence() {
+	a.countStandbys()
+	if a.phase == marking {
+		if a.requestRound(); a.isStopUnconfirmed() {
+			a.requestPremises()
 		}
 		return
 	}
-	t.readStandbys()
-	t.requestLastRecords()
-	if t.review.time < t.ending.closeTime {
-		// The premises of that review leave out the last packets, but a link that lost some will lose those too.
-		for _, switchID := range t.review.lossyReceiverIDs {
-			t.requestProof(t.openSession(switchID), t.ending.closeTime+t.getTransitBound()+timing.lastPacketMargin)
+	a.readStandbys()
+	a.requestLastRecords()
+	if a.analysis.time < a.termination.closeTime {
+		// The premises of that analysis leave out the last packets, but a link that lost some will lose those too.
+		for _, switchID := range a.analysis.lossyReceiverIDs {
+			a.requestProof(a.openSession(switchID), a.termination.closeTime+a.getTransitBound()+timing.lastPacketMargin)
 		}
 		return
 	}
-	t.requestPremises()
+	a.requestPremises()
 }
 
 // isStopUnconfirmed reports whether an origin has not answered the request to stop. The verdict may have to do without
 // its answer, and still needs those of the other hops.
-func (t *Tracer) isStopUnconfirmed() bool {
-	return t.phase == marking && t.ending.stopTime != unset && t.now >= t.ending.stopTime+timing.retryDelay
+func (a *evidenceAnalyzer) isStopUnconfirmed() bool {
+	return a.phase == marking && a.termination.stopTime != unset && a.now >= a.termination.stopTime+timing.retryDelay
 }
 
-// requestPremises asks for the reports that the latest review lacks.
-func (t *Tracer) requestPremises() {
-	for _, premise := range t.review.pending {
-		if s := t.openSession(premise.switchID); premise.dueTime != unset && (s.needsWatermarks() || premise.dueTime > t.review.hintDueTime) {
-			t.requestProof(s, premise.dueTime)
+// requestPremises asks for the reports that the latest analysis lacks.
+func (a *evidenceAnalyzer) requestPremises() {
+	for _, premise := range a.analysis.pending {
+		if s := a.openSession(premise.switchID); premise.dueTime != unset && (s.needsWatermarks() || premise.dueTime > a.analysis.hintDueTime) {
+			a.requestProof(s, premise.dueTime)
 		}
 	}
-	for _, s := range t.sessions {
-		if (!s.isAddressed || slices.Contains(t.review.otherReceiverIDs, s.switchID)) && t.review.needsHints && t.review.hintDueTime != unset {
+	for _, s := range a.sessions {
+		if (!s.isAddressed || slices.Contains(a.analysis.otherReceiverIDs, s.switchID)) && a.analysis.needsHints && a.analysis.hintDueTime != unset {
 			// Each claim names only the first hint that it waits for.
-			t.requestProof(s, t.review.hintDueTime)
+			a.requestProof(s, a.analysis.hintDueTime)
 		}
-		if t.review.needsSighting && !t.isDrained(s) || t.awaitsDeliveries(s) {
-			t.requestProof(s, t.computeQuietTime()+timing.clockMargin)
+		if a.analysis.needsSighting && !a.isDrained(s) || a.awaitsDeliveries(s) {
+			a.requestProof(s, a.computeQuietTime()+timing.clockMargin)
 		}
 	}
 }
 
 // awaitsDeliveries reports whether s may yet report the delivery of packets that were last seen before a down switch.
-func (t *Tracer) awaitsDeliveries(s *session) bool {
-	return s.hasDelivered && !s.isDown && t.hasSession(t.isPendingAndDown) && !t.isDrained(s)
+func (a *evidenceAnalyzer) awaitsDeliveries(s *session) bool {
+	return s.hasDelivered && !s.isDown && a.hasSession(a.isPendingAndDown) && !a.isDrained(s)
 }
 
-func (t *Tracer) isPendingAndDown(s *session) bool { return s.isDown && t.review.isPending(s.switchID) }
+func (a *evidenceAnalyzer) isPendingAndDown(s *session) bool {
+	return s.isDown && a.analysis.isPending(s.switchID)
+}
 
 // hasPendingLink reports whether packets that vanished on a link wait for a further premise.
-func (t *Tracer) hasPendingLink() bool {
-	return slices.ContainsFunc(t.review.pending, func(premise pendingPremise) bool { return premise.hasVanished })
+func (t *traceProgress) hasPendingLink() bool {
+	return slices.ContainsFunc(t.analysis.pending, func(premise pendingPremise) bool { return premise.hasVanished })
 }
 
 // awaitsLateArrivals reports whether packets are waited for at s beyond their transit bound. They may come at any time.
-func (t *Tracer) awaitsLateArrivals(s *session) bool {
-	return t.review.time >= t.ending.closeTime && slices.ContainsFunc(t.review.pending, func(premise pendingPremise) bool {
-		return premise.switchID == s.switchID && premise.dueTime > t.ending.closeTime+t.getTransitBound()+timing.retryDelay
+func (a *evidenceAnalyzer) awaitsLateArrivals(s *session) bool {
+	return a.analysis.time >= a.termination.closeTime && slices.ContainsFunc(a.analysis.pending, func(premise pendingPremise) bool {
+		return premise.switchID == s.switchID && premise.dueTime > a.termination.closeTime+a.getTransitBound()+timing.retryDelay
 	})
 }
 
 // requestProof asks s for a watermark that is provably from dueTime or later. A status does for a switch that has
 // logged nothing or is not armed.
-func (t *Tracer) requestProof(s *session, dueTime time.Duration) {
+func (a *evidenceAnalyzer) requestProof(s *session, dueTime time.Duration) {
 	// Earlier premises of s are still proven if the verdict is due before dueTime.
-	dueTime = min(dueTime, t.computeLastRequestTime(s))
+	dueTime = min(dueTime, a.computeLastRequestTime(s))
 	if !s.needsWatermarks() || s.status.GetState() != pb.ArmState_armed {
 		s.requestStatus(dueTime + timing.driftMargin)
-		s.needs.isAwaited = s.needs.isAwaited || (dueTime < t.now && !s.hasAnswered(dueTime))
+		s.requests.isAwaited = s.requests.isAwaited || (dueTime < a.now && !s.hasAnswered(dueTime))
 	} else if !s.hasWatermark(dueTime) {
-		s.requestWatermark(t.now, dueTime+timing.driftMargin, true)
+		s.requestWatermark(a.now, dueTime+timing.driftMargin, true)
 	}
 }
 
 // computeLastRequestTime returns when s is asked for a watermark that is still to arrive before the verdict is due.
-func (t *Tracer) computeLastRequestTime(s *session) time.Duration {
-	if lastTime := t.computeDueTime() - timing.lastRequestMargin; !s.hasWatermark(lastTime) {
+func (a *evidenceAnalyzer) computeLastRequestTime(s *session) time.Duration {
+	if lastTime := a.computeDueTime() - timing.lastRequestMargin; !s.hasWatermark(lastTime) {
 		return lastTime
 	}
 	return Never
@@ -94,59 +96,59 @@ func (t *Tracer) computeLastRequestTime(s *session) time.Duration {
 
 // requestLastRecords gets the last records of each hop. A closed sampler reports unasked, and its last packet makes each
 // hop that it reaches report, so a hop is asked at once only if that packet may have missed it.
-func (t *Tracer) requestLastRecords() {
-	dueTime := t.ending.closeTime + timing.lastPacketMargin
-	if t.ending.lastPacketReports {
-		dueTime = t.ending.closeTime + timing.awaitedReviewInterval
+func (a *evidenceAnalyzer) requestLastRecords() {
+	dueTime := a.termination.closeTime + timing.lastPacketMargin
+	if a.termination.lastPacketReports {
+		dueTime = a.termination.closeTime + timing.awaitedAnalysisInterval
 	}
-	for _, s := range t.sessions {
+	for _, s := range a.sessions {
 		switch {
-		case t.hasOrigin(func(o *origin) bool { return o.session == s && t.awaitsLastMarks(o) }):
-			s.requestWatermark(t.now, t.ending.closeTime+timing.fetchRetryDelay, false)
-		case t.lacksLastRecords(s):
-			s.requestWatermark(t.now, dueTime, false)
+		case a.hasOrigin(func(o *origin) bool { return o.session == s && a.awaitsLastMarks(o) }):
+			s.requestWatermark(a.now, a.termination.closeTime+timing.fetchRetryDelay, false)
+		case a.lacksLastRecords(s):
+			s.requestWatermark(a.now, dueTime, false)
 		default:
 			continue
 		}
-		s.needs.isAwaited = s.needs.isAwaited || t.now < t.ending.closeTime+timing.pathTimeout
+		s.requests.isAwaited = s.requests.isAwaited || a.now < a.termination.closeTime+timing.pathTimeout
 	}
 }
 
 // lacksLastRecords reports whether s is on the path and can still be expected to report the last packets.
-func (t *Tracer) lacksLastRecords(s *session) bool {
-	return s.isOnPath && s.state <= pb.ArmState_armed && (len(t.log.Events()) > 0 || t.loss.hasDelivery) && !t.isCurrent(s)
+func (a *evidenceAnalyzer) lacksLastRecords(s *session) bool {
+	return s.isOnPath && s.state <= pb.ArmState_armed && (len(a.log.Events()) > 0 || a.loss.hasDelivery) && !a.isCurrent(s)
 }
 
 // isCurrent reports whether s has issued a watermark since the last packet was marked.
-func (t *Tracer) isCurrent(s *session) bool {
-	_, lastMarkTime := t.log.FindLastActivity()
+func (a *evidenceAnalyzer) isCurrent(s *session) bool {
+	_, lastMarkTime := a.log.FindLastActivity()
 	hasHopCounters := len(s.epoch.Watermark().GetHopReadings()) > 0
-	if t.phase == proving && (hasHopCounters || t.hasSession(func(other *session) bool { return other.hasLostDeliveryCounts })) {
+	if a.phase == proving && (hasHopCounters || a.hasSession(func(other *session) bool { return other.hasLostDeliveryCounts })) {
 		// Only hop counters, or the hops before that one, can still account for the packets after the last mark.
-		lastMarkTime = max(lastMarkTime, t.ending.closeTime)
-	} else if t.hasOrigin(func(o *origin) bool { return o.sampler.GetMarkedCount() > 0 && t.awaitsLastMarks(o) }) {
-		lastMarkTime = t.ending.closeTime - timing.lastPacketMargin
+		lastMarkTime = max(lastMarkTime, a.termination.closeTime)
+	} else if a.hasOrigin(func(o *origin) bool { return o.sampler.GetMarkedCount() > 0 && a.awaitsLastMarks(o) }) {
+		lastMarkTime = a.termination.closeTime - timing.lastPacketMargin
 	}
 	return s.mayHaveWatermark(lastMarkTime)
 }
 
 // computeQuietTime returns when every packet that is known to have been sent has arrived or never will.
-func (t *Tracer) computeQuietTime() time.Duration {
-	lastLeaveTime, _ := t.log.FindLastActivity()
-	return max(lastLeaveTime, t.ending.closeTime) + t.getTransitBound()
+func (k *linkWatcher) computeQuietTime() time.Duration {
+	lastLeaveTime, _ := k.log.FindLastActivity()
+	return max(lastLeaveTime, k.termination.closeTime) + k.getTransitBound()
 }
 
 // isDrained reports whether s will have no further record of the trace. Marking must have ended.
-func (t *Tracer) isDrained(s *session) bool {
+func (a *evidenceAnalyzer) isDrained(s *session) bool {
 	switch {
 	case s.isReleased || s.release != nil:
 		return true
-	case t.awaitsRecovery(s):
+	case a.awaitsRecovery(s):
 		return false
 	case s.status == nil:
 		return !s.isOnPath && s.state == pb.ArmState_unreachable
 	case s.status.GetState() != pb.ArmState_armed || !s.isOnPath:
-		return s.hasAnswered(t.computeQuietTime())
+		return s.hasAnswered(a.computeQuietTime())
 	}
-	return s.hasWatermark(t.computeQuietTime())
+	return s.hasWatermark(a.computeQuietTime())
 }

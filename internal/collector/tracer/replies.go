@@ -25,8 +25,15 @@ const (
 	maxTupleIdleTime, tuplePollInterval = 20 * time.Second, 4 * time.Second
 )
 
+// replyWatcher watches for replies at the ports that no delivery has shown.
+type replyWatcher struct {
+	*traceProgress
+	// isPredicting is set once the flow has been idle.
+	isPredicting bool
+}
+
 // followDeliveries acts on the deliveries in a status of s.
-func (t *Tracer) followDeliveries(s *session, deliveries []*pb.Departure) {
+func (t *traceProgress) followDeliveries(s *session, deliveries []*pb.Departure) {
 	defer t.readReplyCounters(s, s.status)
 	for _, delivery := range deliveries {
 		o := t.findMarker(delivery.GetPacketId())
@@ -52,7 +59,7 @@ func (t *Tracer) followDeliveries(s *session, deliveries []*pb.Departure) {
 
 // hasPortReturned reports whether the origin with originIndex has lost its port, and its switch has
 // delivered a packet there since. An agent forgets the earlier deliveries with the port.
-func (t *Tracer) hasPortReturned(originIndex int) bool {
+func (t *originTable) hasPortReturned(originIndex int) bool {
 	if originIndex >= len(t.origins) {
 		return false
 	}
@@ -67,12 +74,12 @@ func (o *origin) hasListedDelivery() bool {
 	return slices.ContainsFunc(o.session.status.GetDeliveries(), func(delivery *pb.Departure) bool { return delivery.GetPeer() == o.GetPort() })
 }
 
-func (t *Tracer) canFollowDeliveries(s *session) bool {
+func (t *traceContext) canFollowDeliveries(s *session) bool {
 	return s.status.GetFollowsDeliveries() && !t.plan.GetProbe()
 }
 
 // buildFollower returns the origin that follows the deliveries at port. Its selector covers all planned ones, reversed.
-func (t *Tracer) buildFollower(switchID, port string) *pb.Origin {
+func (t *originTable) buildFollower(switchID, port string) *pb.Origin {
 	forward := t.origins[0].GetSelector()
 	selector := &pb.Flow{
 		Protocol: forward.GetProtocol(), SourceAddress: forward.GetDestinationAddress(), SourcePort: forward.DestinationPort,
@@ -113,7 +120,7 @@ func buildReplyOrigin(marker *pb.Origin, s *session, delivery *pb.Departure) *pb
 }
 
 // proposeReplyOrigin queues candidate for the store, or records that a limit leaves it out.
-func (t *Tracer) proposeReplyOrigin(candidate *pb.Origin) {
+func (t *traceProgress) proposeReplyOrigin(candidate *pb.Origin) {
 	isConnection := func(o *pb.Origin) bool { return !o.GetFollowsDeliveries() && !proof.HasWildcard(o.GetSelector()) }
 	var originCount, connectionCount, switchCount int
 	for index, other := range slices.Concat(t.plan.GetOrigins(), t.state.GetAddedOrigins(), t.newOrigins) {
@@ -133,14 +140,14 @@ func (t *Tracer) proposeReplyOrigin(candidate *pb.Origin) {
 	}
 	if originCount >= maxReplyOriginCount || switchCount >= maxSwitchOriginCount || (isConnection(candidate) && connectionCount >= maxConnectionOriginCount) {
 		t.hasOmittedOrigins = t.hasOmittedOrigins || !candidate.GetIsPredicted()
-	} else if t.ending.stopTime == unset {
+	} else if t.termination.stopTime == unset {
 		t.newOrigins = append(t.newOrigins, candidate)
 	}
 }
 
 // mayHaveLostTuple reports whether o has the translated tuple of a connection that has been idle for so long that a NAT
 // may give it to another flow. It asks for the statuses that show that. Only an agent that follows deliveries can tell itself.
-func (t *Tracer) mayHaveLostTuple(o *origin) bool {
+func (t *originTable) mayHaveLostTuple(o *origin) bool {
 	if !o.isReply() || o.GetFollowsDeliveries() || o.isWildcard {
 		return false
 	}
@@ -165,31 +172,31 @@ func (t *Tracer) mayHaveLostTuple(o *origin) bool {
 
 // predictReplyOrigins watches for the replies of an idle flow where the inventory expects its packets to be delivered.
 // An origin that waits for a delivery opens after the reply to it.
-func (t *Tracer) predictReplyOrigins() {
-	if !t.plan.GetTraceReplies() || t.plan.GetPacketCap() < 2 || t.loss.hasDelivery || t.phase != marking {
+func (w *replyWatcher) predictReplyOrigins() {
+	if !w.plan.GetTraceReplies() || w.plan.GetPacketCap() < 2 || w.loss.hasDelivery || w.phase != marking {
 		return
 	}
-	if !t.isPredicting {
-		index := slices.IndexFunc(t.origins, (*origin).isOpen)
-		if index < 0 || t.hasOrigin(func(o *origin) bool { return o.hasMatched }) {
+	if !w.isPredicting {
+		index := slices.IndexFunc(w.origins, (*origin).isOpen)
+		if index < 0 || w.hasOrigin(func(o *origin) bool { return o.hasMatched }) {
 			return
 		}
-		dueTime := t.origins[index].stateTime + predictionDelay
-		t.wakeAt(dueTime)
-		if t.isPredicting = t.now >= dueTime; !t.isPredicting {
+		dueTime := w.origins[index].stateTime + predictionDelay
+		w.wakeAt(dueTime)
+		if w.isPredicting = w.now >= dueTime; !w.isPredicting {
 			return
 		}
 	}
-	for _, predicted := range t.plan.GetPredictedReplyOrigins() {
-		t.predictReplyCounter(predicted)
-		switch s := t.openSession(predicted.GetSwitchId()); {
-		case t.canFollowDeliveries(s):
-			candidate := t.buildFollower(predicted.GetSwitchId(), predicted.GetPort())
+	for _, predicted := range w.plan.GetPredictedReplyOrigins() {
+		w.predictReplyCounter(predicted)
+		switch s := w.openSession(predicted.GetSwitchId()); {
+		case w.canFollowDeliveries(s):
+			candidate := w.buildFollower(predicted.GetSwitchId(), predicted.GetPort())
 			candidate.IsPredicted = true
-			t.proposeReplyOrigin(candidate)
-		case s.state == pb.ArmState_armed && predicted.GetSelector() != nil && !t.plan.GetProbe() &&
+			w.proposeReplyOrigin(candidate)
+		case s.state == pb.ArmState_armed && predicted.GetSelector() != nil && !w.plan.GetProbe() &&
 			(s.status.GetTracksRequests() || !isICMP(predicted.GetSelector())):
-			t.proposeReplyOrigin(&pb.Origin{
+			w.proposeReplyOrigin(&pb.Origin{
 				Direction: pb.Direction_reply, SwitchId: s.switchID, Port: predicted.GetPort(), Selector: predicted.GetSelector(), IsPredicted: true,
 			})
 		}
@@ -220,9 +227,9 @@ func (o *origin) isUnusedPrediction() bool {
 }
 
 // computeLastReplyTime returns until when a predicted origin waits for the reply to the last forward packet.
-func (t *Tracer) computeLastReplyTime() time.Duration {
+func (w *replyWatcher) computeLastReplyTime() time.Duration {
 	lastTime := unset
-	for _, o := range t.origins {
+	for _, o := range w.origins {
 		if !o.isReply() && o.hasMatched {
 			lastTime = max(lastTime, o.stateTime+timing.idleReplyTime)
 		}

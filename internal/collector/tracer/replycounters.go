@@ -23,7 +23,7 @@ import (
 const maxReplyCounterCount = 16
 
 // getExitGroups returns the sets of switches among which replies may enter at another member than their requests left at.
-func (t *Tracer) getExitGroups() []*pb.FailoverGroup {
+func (t *traceContext) getExitGroups() []*pb.FailoverGroup {
 	if groups := t.plan.GetExitGroups(); len(groups) > 0 {
 		return groups
 	}
@@ -31,7 +31,7 @@ func (t *Tracer) getExitGroups() []*pb.FailoverGroup {
 }
 
 // addReplyCounters adds the counters that the delivery of a packet of marker at s calls for.
-func (t *Tracer) addReplyCounters(marker *origin, s *session, delivery *pb.Departure) {
+func (t *originTable) addReplyCounters(marker *origin, s *session, delivery *pb.Departure) {
 	isExternal := delivery.GetPeer() == agent.ExternalPortName
 	if t.plan.GetProbe() || (!isExternal && t.canFollowDeliveries(s)) {
 		return
@@ -64,19 +64,19 @@ func (t *Tracer) addReplyCounters(marker *origin, s *session, delivery *pb.Depar
 
 // predictReplyCounter counts at the predicted exit of an idle flow, if it has alternatives. Before a delivery, the
 // client's translated address is unknown.
-func (t *Tracer) predictReplyCounter(predicted *pb.Origin) {
-	forward, err := flow.SelectorFromProto(t.origins[0].GetSelector())
-	if err != nil || t.plan.GetProbe() || predicted.GetPort() != agent.ExternalPortName ||
-		!slices.ContainsFunc(t.getExitGroups(), func(group *pb.FailoverGroup) bool {
+func (w *replyWatcher) predictReplyCounter(predicted *pb.Origin) {
+	forward, err := flow.SelectorFromProto(w.origins[0].GetSelector())
+	if err != nil || w.plan.GetProbe() || predicted.GetPort() != agent.ExternalPortName ||
+		!slices.ContainsFunc(w.getExitGroups(), func(group *pb.FailoverGroup) bool {
 			return slices.Contains(group.GetSwitchIds(), predicted.GetSwitchId())
 		}) {
 		return
 	}
 	forward.Source, forward.SourcePort = netip.PrefixFrom(forward.Source.Addr(), 0).Masked(), 0
-	t.addReplyCounter(evidence.ReplyCounter{SwitchID: predicted.GetSwitchId(), Port: predicted.GetPort(), Selector: forward.Reverse(), IsAtOtherGateway: true, IsPredicted: true})
+	w.addReplyCounter(evidence.ReplyCounter{SwitchID: predicted.GetSwitchId(), Port: predicted.GetPort(), Selector: forward.Reverse(), IsAtOtherGateway: true, IsPredicted: true})
 }
 
-func (t *Tracer) addReplyCounter(added evidence.ReplyCounter) {
+func (t *originTable) addReplyCounter(added evidence.ReplyCounter) {
 	// Every driver of the trace derives the same ID.
 	added.ID = xxhash.Sum64String(fmt.Sprint(added.Port, added.Selector, added.EchoIdentifier, added.IsPredicted)) | evidence.MinReplyCounterID
 	if slices.ContainsFunc(t.log.ReplyCounters, func(other evidence.ReplyCounter) bool {
@@ -93,12 +93,12 @@ func (t *Tracer) addReplyCounter(added evidence.ReplyCounter) {
 }
 
 // buildReplyCounters returns the requests for the reply counters of s.
-func (t *Tracer) buildReplyCounters(s *session) (samplers []*pb.Sampler) {
-	for _, counter := range t.log.ReplyCounters {
+func (w *replyWatcher) buildReplyCounters(s *session) (samplers []*pb.Sampler) {
+	for _, counter := range w.log.ReplyCounters {
 		if counter.SwitchID == s.switchID {
 			samplers = append(samplers, &pb.Sampler{
-				SamplerId: counter.ID, Port: counter.Port, Selector: counter.Selector.Proto(), EchoIdentifier: counter.EchoIdentifier, Stop: t.phase >= attaching,
-				CountsOnly: true, MarksPerSecond: t.plan.GetMarksPerSecond(), Lease: int64(t.deadline - t.now), Window: int64(t.plan.GetWindow().AsDuration()),
+				SamplerId: counter.ID, Port: counter.Port, Selector: counter.Selector.Proto(), EchoIdentifier: counter.EchoIdentifier, Stop: w.phase >= attaching,
+				CountsOnly: true, MarksPerSecond: w.plan.GetMarksPerSecond(), Lease: int64(w.deadline - w.now), Window: int64(w.plan.GetWindow().AsDuration()),
 			})
 		}
 	}
@@ -106,22 +106,22 @@ func (t *Tracer) buildReplyCounters(s *session) (samplers []*pb.Sampler) {
 }
 
 // awaitsReplyCounters asks for the readings that the verdict needs after the end of marking, and reports whether one is worth waiting for.
-func (t *Tracer) awaitsReplyCounters() (isWaiting bool) {
-	if t.phase != proving || !t.loss.hasDelivery || len(t.log.ReplyCounters) == 0 ||
-		(!t.isWildcard() && t.hasOrigin(func(o *origin) bool {
+func (w *replyWatcher) awaitsReplyCounters() (isWaiting bool) {
+	if w.phase != proving || !w.loss.hasDelivery || len(w.log.ReplyCounters) == 0 ||
+		(!w.isWildcard() && w.hasOrigin(func(o *origin) bool {
 			return o.isReply() && o.closeState == pb.SamplerState_sampler_cap_reached && o.hasMatched
 		})) {
 		return false
 	}
-	for _, counter := range t.log.ReplyCounters {
-		s := t.openSession(counter.SwitchID)
-		sampler, dueTime := counter.FindStatus(s.status.GetSamplers()), t.ending.closeTime
+	for _, counter := range w.log.ReplyCounters {
+		s := w.openSession(counter.SwitchID)
+		sampler, dueTime := counter.FindStatus(s.status.GetSamplers()), w.termination.closeTime
 		if sampler.GetState() == pb.SamplerState_sampler_open {
 			if remainingTime := proof.MinReplyWatchDuration - time.Duration(s.status.GetReplyTime()-sampler.GetOpenTime()); remainingTime > 0 {
 				dueTime = max(dueTime, s.statusTime+remainingTime)
 			}
 		}
-		if !fact.IsClosed(sampler.GetState()) && s.state != pb.ArmState_unreachable && !s.hasAnswered(dueTime) && t.now < t.ending.closeTime+timing.pathTimeout {
+		if !fact.IsClosed(sampler.GetState()) && s.state != pb.ArmState_unreachable && !s.hasAnswered(dueTime) && w.now < w.termination.closeTime+timing.pathTimeout {
 			s.requestStatus(dueTime)
 			isWaiting = true
 		}
@@ -130,7 +130,7 @@ func (t *Tracer) awaitsReplyCounters() (isWaiting bool) {
 }
 
 // readReplyCounters keeps the readings in status. The replies of one connection get an origin where they enter.
-func (t *Tracer) readReplyCounters(s *session, status *pb.HopStatus) {
+func (t *traceProgress) readReplyCounters(s *session, status *pb.HopStatus) {
 	for index := range t.log.ReplyCounters {
 		counter := &t.log.ReplyCounters[index]
 		if counter.SwitchID != s.switchID {

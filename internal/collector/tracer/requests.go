@@ -34,15 +34,15 @@ func (t *Tracer) getDesiredSubscription(s *session) subscription {
 	desired := subscription{
 		flushInterval: timing.slowFlushInterval, leaseEnd: t.computeAttachmentEnd(), counterCount: len(s.counters) + s.replyCounterCount,
 		ringScopeCount: len(s.ringScopes), addressCheckCount: len(s.addressChecks),
-		reportsDepartures: s.departureTime != unset || t.standbyRings.isNeeded, recordLimit: t.admission.recordLimit, release: s.release,
-		hasProbeCheck: t.findUncountedOrigin(s) != nil, queryCount: s.epoch.CountAskedQueries(), claimRevision: s.epoch.GetClaimRevision(),
+		reportsDepartures: s.departureTime != unset || t.links.standbyRings.isNeeded, recordLimit: t.admission.recordLimit, release: s.release,
+		hasProbeCheck: t.samplers.findUncountedOrigin(s) != nil, queryCount: s.epoch.CountAskedQueries(), claimRevision: s.epoch.GetClaimRevision(),
 	}
 	switch {
 	case t.phase == attaching:
 		desired.flushInterval = timing.attachmentFlushInterval
 	case !s.isOnPath && s.subscribeTime != unset:
 		desired.flushInterval = s.sent.flushInterval
-	case t.phase == proving && (s.sent.flushInterval == timing.lateFlushInterval || t.awaitsLateArrivals(s)):
+	case t.phase == proving && (s.sent.flushInterval == timing.lateFlushInterval || t.analyzer.awaitsLateArrivals(s)):
 		desired.flushInterval = timing.lateFlushInterval
 	case t.now < t.watchedUntil:
 		desired.flushInterval = timing.watchedFlushInterval
@@ -65,7 +65,7 @@ func (t *Tracer) sendRequests(s *session) {
 	fetch := t.buildFetch(s)
 	var subscribes []*pb.Subscribe
 	var fetches []*pb.Fetch
-	if dueTime := t.computeSubscribeTime(s); dueTime <= t.now || (fetch != nil && s.needs.needsClockSample) {
+	if dueTime := t.computeSubscribeTime(s); dueTime <= t.now || (fetch != nil && s.requests.needsClockSample) {
 		subscribes = []*pb.Subscribe{t.buildSubscribe(s)}
 		t.noteRequest(s)
 	} else if t.wakeAt(dueTime); fetch == nil {
@@ -112,19 +112,19 @@ func (t *Tracer) computeSubscribeTime(s *session) time.Duration {
 	switch {
 	case s.failure != "":
 		return s.computeRetryTime()
-	case s.sent != t.getDesiredSubscription(s) || t.hasOrigin(func(o *origin) bool { return o.session == s && t.hasUnsentSettings(o) }):
+	case s.sent != t.getDesiredSubscription(s) || t.hasOrigin(func(o *origin) bool { return o.session == s && t.samplers.hasUnsentSettings(o) }):
 		return t.now
 	case s.unansweredSince != unset:
-		return min(max(s.needs.statusTime, s.subscribeTime+s.allowance), s.computeRetryTime())
+		return min(max(s.requests.statusTime, s.subscribeTime+s.allowance), s.computeRetryTime())
 	case s.isOnPath && !s.status.GetArmsAhead() && s.epoch != nil && s.statusCount < maxClockProbeCount && s.epoch.MeasureClockUncertainty() > timing.maxClockUncertainty:
-		return min(s.needs.statusTime, s.statusTime+timing.statusPollInterval)
+		return min(s.requests.statusTime, s.statusTime+timing.statusPollInterval)
 	case s.status.GetState() != pb.ArmState_armed || s.hasPendingCounter() || len(s.epoch.ListOpenClaims()) > 0 ||
 		t.hasOrigin(func(o *origin) bool { return o.session == s && !o.isClosed && !o.isOpen() }):
-		return min(s.needs.statusTime, s.statusTime+timing.unsettledPollInterval)
+		return min(s.requests.statusTime, s.statusTime+timing.unsettledPollInterval)
 	case s.isOnPath:
-		return min(s.needs.statusTime, s.heardTime+timing.idleTimeout)
+		return min(s.requests.statusTime, s.lastReceiveTime+timing.idleTimeout)
 	}
-	return s.needs.statusTime
+	return s.requests.statusTime
 }
 
 // buildFetch returns the fetch that is due at s, or nil. It asks again for records that were sent and stay missing.
@@ -147,7 +147,7 @@ func (t *Tracer) buildFetch(s *session) *pb.Fetch {
 		s.requestWatermark(t.now, resendTime, false)
 		needsResend = t.now >= resendTime
 	}
-	dueTime := s.needs.fetchTime
+	dueTime := s.requests.fetchTime
 	if f.unansweredCount > 0 {
 		dueTime = max(dueTime, t.limitBacklogWait(f.time, f.time+s.allowance))
 	}
@@ -166,7 +166,7 @@ func (t *Tracer) buildFetch(s *session) *pb.Fetch {
 
 // limitBacklogWait returns the end of a wait from startTime to endTime that takes at most a quarter of the time until
 // the verdict is due. The rest is for a batch that was lost and must be sent again.
-func (t *Tracer) limitBacklogWait(startTime, endTime time.Duration) time.Duration {
+func (t *traceProgress) limitBacklogWait(startTime, endTime time.Duration) time.Duration {
 	return min(endTime, startTime+(t.computeDueTime()-startTime)/4)
 }
 
@@ -196,15 +196,15 @@ func (t *Tracer) buildSubscribe(s *session) *pb.Subscribe {
 	}
 	for _, o := range t.origins {
 		if o.session == s && !o.isClosed {
-			request.Samplers = append(request.Samplers, t.buildSampler(o))
+			request.Samplers = append(request.Samplers, t.samplers.buildSampler(o))
 		}
 	}
-	request.Samplers = slices.Concat(request.Samplers, t.buildReplyCounters(s), t.buildTenantCounters(s), t.buildProbeCheck(s))
+	request.Samplers = slices.Concat(request.Samplers, t.replies.buildReplyCounters(s), t.samplers.buildTenantCounters(s), t.samplers.buildProbeCheck(s))
 	return request
 }
 
 // findUnrecovered returns the first record of an ended epoch that s holds and the log does not, or an epoch of 0.
-func (t *Tracer) findUnrecovered(s *session) (epoch uint64, sequence uint32) {
+func (t *hopTable) findUnrecovered(s *session) (epoch uint64, sequence uint32) {
 	for _, ended := range s.status.GetEndedEpochs() {
 		if sequence, _ = t.log.FindEpoch(s.switchID, ended.GetEpoch()).FindFirstMissing(); sequence < ended.GetRecordCount() {
 			return ended.GetEpoch(), sequence
@@ -213,7 +213,7 @@ func (t *Tracer) findUnrecovered(s *session) (epoch uint64, sequence uint32) {
 	return 0, 0
 }
 
-func (t *Tracer) awaitsRecovery(s *session) bool {
+func (t *hopTable) awaitsRecovery(s *session) bool {
 	epoch, _ := t.findUnrecovered(s)
 	return epoch != 0
 }

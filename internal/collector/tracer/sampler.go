@@ -22,38 +22,45 @@ type samplerSettings struct {
 	markLimit      uint32
 }
 
-func (t *Tracer) getDesiredSettings(o *origin) samplerSettings {
-	desired := samplerSettings{isSet: true, isStopping: o.isStopping, marksPerSecond: t.getOriginRate(o), markLimit: o.limit.desired}
-	for _, grant := range t.state.GetGrants() {
+// samplerController derives the settings of each sampler, and pauses those whose marks could prove nothing.
+type samplerController struct {
+	*grantPlanner
+	// probePauseTime is since when every sampler has kept its last probes.
+	probePauseTime time.Duration
+}
+
+func (g *grantPlanner) getDesiredSettings(o *origin) samplerSettings {
+	desired := samplerSettings{isSet: true, isStopping: o.isStopping, marksPerSecond: g.getOriginRate(o), markLimit: o.limit.desired}
+	for _, grant := range g.state.GetGrants() {
 		if o.holds(grant) {
 			desired.grantCount++
 		}
 	}
 	// An origin learns that it gets no IDs only once it has watched its flow.
 	hasWatched := o.isOpen() && (!o.isReply() || o.hasMatched || o.getWindowUsed() >= timing.idleReplyTime)
-	desired.isFinalGrant = (desired.grantCount > 0 || hasWatched) && t.hasFinalGrant(o)
+	desired.isFinalGrant = (desired.grantCount > 0 || hasWatched) && g.hasFinalGrant(o)
 	if desired.grantCount > 0 || desired.isFinalGrant {
 		desired.grantEpoch = o.epoch
 	}
 	return desired
 }
 
-func (t *Tracer) hasUnsentSettings(o *origin) bool {
-	return !o.isClosed && (o.sent != t.getDesiredSettings(o) || (o.limit.needsRequest() && o.limit.sendTime == unset))
+func (c *samplerController) hasUnsentSettings(o *origin) bool {
+	return !o.isClosed && (o.sent != c.getDesiredSettings(o) || (o.limit.needsRequest() && o.limit.sendTime == unset))
 }
 
 // buildSampler returns the request for o, and notes that it is sent.
-func (t *Tracer) buildSampler(o *origin) *pb.Sampler {
-	o.sent = t.getDesiredSettings(o)
+func (c *samplerController) buildSampler(o *origin) *pb.Sampler {
+	o.sent = c.getDesiredSettings(o)
 	sampler := &pb.Sampler{
 		SamplerId: uint64(o.index), RateGroup: uint32(o.GetDirection()), Port: o.GetPort(), Selector: o.GetSelector(), Filter: o.GetFilter(),
-		Probe: t.plan.GetProbe(), Stop: o.isStopping, MarksPerSecond: o.sent.marksPerSecond, Lease: int64(t.deadline - t.now),
-		Window: int64(t.computeRemainingWindow(o)), GrantEpoch: o.sent.grantEpoch, IsFinalGrant: o.sent.isFinalGrant, EchoIdentifier: o.GetEchoIdentifier(),
+		Probe: c.plan.GetProbe(), Stop: o.isStopping, MarksPerSecond: o.sent.marksPerSecond, Lease: int64(c.deadline - c.now),
+		Window: int64(c.computeRemainingWindow(o)), GrantEpoch: o.sent.grantEpoch, IsFinalGrant: o.sent.isFinalGrant, EchoIdentifier: o.GetEchoIdentifier(),
 		FollowsDeliveries: o.GetFollowsDeliveries(), RequiresRequest: o.requiresRequest(),
 	}
-	if len(t.state.GetGrants()) > 0 {
-		sampler.DiscoveryCount = t.countDiscoveryIDs(o)
-		sampler.FirstMarkDelay = new(int64(t.computeFirstMarkDelay(o)))
+	if len(c.state.GetGrants()) > 0 {
+		sampler.DiscoveryCount = c.countDiscoveryIDs(o)
+		sampler.FirstMarkDelay = new(int64(c.computeFirstMarkDelay(o)))
 	}
 	if o.discovery.epoch == o.epoch {
 		sampler.Window += int64(o.discovery.windowUsed)
@@ -61,10 +68,10 @@ func (t *Tracer) buildSampler(o *origin) *pb.Sampler {
 	if o.limit.needsRequest() {
 		sampler.MarkLimit = new(o.limit.desired)
 		if o.limit.sendTime == unset {
-			o.limit.sendTime = t.now
+			o.limit.sendTime = c.now
 		}
 	}
-	for _, grant := range t.state.GetGrants() {
+	for _, grant := range c.state.GetGrants() {
 		if o.holds(grant) {
 			sampler.Grants = append(sampler.Grants, grant.GetPacketIds())
 		}
@@ -73,12 +80,12 @@ func (t *Tracer) buildSampler(o *origin) *pb.Sampler {
 }
 
 // buildTenantCounters returns the samplers that show whether the flow's own packets enter where s sends probes.
-func (t *Tracer) buildTenantCounters(s *session) (samplers []*pb.Sampler) {
-	for _, o := range t.origins {
-		if t.plan.GetProbe() && o.session == s && !o.isClosed {
+func (c *samplerController) buildTenantCounters(s *session) (samplers []*pb.Sampler) {
+	for _, o := range c.origins {
+		if c.plan.GetProbe() && o.session == s && !o.isClosed {
 			samplers = append(samplers, &pb.Sampler{
 				SamplerId: fact.ComputeTenantCounterID(o.index), Port: o.GetPort(), Selector: o.GetSelector(), CountsOnly: true, Stop: o.isStopping,
-				MarksPerSecond: t.plan.GetMarksPerSecond(), Lease: int64(t.deadline - t.now), Window: int64(t.plan.GetWindow().AsDuration()),
+				MarksPerSecond: c.plan.GetMarksPerSecond(), Lease: int64(c.deadline - c.now), Window: int64(c.plan.GetWindow().AsDuration()),
 			})
 		}
 	}
@@ -86,9 +93,9 @@ func (t *Tracer) buildTenantCounters(s *session) (samplers []*pb.Sampler) {
 }
 
 // findUncountedOrigin returns an origin of a wildcard at s whose agent does not count its unmarkable packets, or nil.
-func (t *Tracer) findUncountedOrigin(s *session) *origin {
-	for _, o := range t.origins {
-		if o.session == s && !t.plan.GetProbe() && evidence.LacksMatchCounts(o.sampler) && t.isWildcard() {
+func (c *samplerController) findUncountedOrigin(s *session) *origin {
+	for _, o := range c.origins {
+		if o.session == s && !c.plan.GetProbe() && evidence.LacksMatchCounts(o.sampler) && c.isWildcard() {
 			return o
 		}
 	}
@@ -96,31 +103,31 @@ func (t *Tracer) findUncountedOrigin(s *session) *origin {
 }
 
 // buildProbeCheck returns the sampler with evidence.ProbeCheckID if s needs it. Without a grant it sends no probe.
-func (t *Tracer) buildProbeCheck(s *session) []*pb.Sampler {
-	o := t.findUncountedOrigin(s)
+func (c *samplerController) buildProbeCheck(s *session) []*pb.Sampler {
+	o := c.findUncountedOrigin(s)
 	if o == nil {
 		return nil
 	}
 	return []*pb.Sampler{{
-		SamplerId: evidence.ProbeCheckID, Port: o.GetPort(), Selector: o.GetSelector(), Probe: true, Stop: t.phase >= attaching,
-		MarksPerSecond: t.plan.GetMarksPerSecond(), Lease: int64(t.deadline - t.now), Window: int64(t.plan.GetWindow().AsDuration()),
+		SamplerId: evidence.ProbeCheckID, Port: o.GetPort(), Selector: o.GetSelector(), Probe: true, Stop: c.phase >= attaching,
+		MarksPerSecond: c.plan.GetMarksPerSecond(), Lease: int64(c.deadline - c.now), Window: int64(c.plan.GetWindow().AsDuration()),
 	}}
 }
 
 // countDiscoveryIDs returns the IDs with which the current sampler of o searches for the path.
-func (t *Tracer) countDiscoveryIDs(o *origin) uint32 {
+func (t *traceContext) countDiscoveryIDs(o *origin) uint32 {
 	return sumGrants(t.state.GetGrants(), func(grant *pb.Grant) bool { return o.holds(grant) && fact.IsPathSearch(grant) })
 }
 
 // computeFirstMarkDelay keeps the trace's rate limit across a restart or a migration. The lower rate at which a trace
 // waits for loss is no limit, and its counters start only with the first mark.
-func (t *Tracer) computeFirstMarkDelay(o *origin) time.Duration {
-	if sumGrants(t.state.GetGrants(), func(grant *pb.Grant) bool {
-		return !o.holds(grant) && t.origins[grant.GetOriginIndex()].GetDirection() == o.GetDirection()
+func (c *samplerController) computeFirstMarkDelay(o *origin) time.Duration {
+	if sumGrants(c.state.GetGrants(), func(grant *pb.Grant) bool {
+		return !o.holds(grant) && c.origins[grant.GetOriginIndex()].GetDirection() == o.GetDirection()
 	}) == 0 {
 		return 0
 	}
-	return computeDuration(1, t.plan.GetMarksPerSecond())
+	return computeDuration(1, c.plan.GetMarksPerSecond())
 }
 
 // markLimit is how far the sampler of one origin may run. A driver sends it when its own decision changes, and not to
@@ -145,12 +152,12 @@ func (l *markLimit) request(desired uint32) {
 }
 
 // paceOrigins sets the mark limit of each origin.
-func (t *Tracer) paceOrigins() {
-	if t.hasSession(func(s *session) bool { return s.isDown && t.mayLeakProbes(s) }) {
-		t.stopMarking(pb.EndCause_path_unobservable)
+func (c *samplerController) paceOrigins() {
+	if c.hasSession(func(s *session) bool { return s.isDown && c.mayLeakProbes(s) }) {
+		c.stopMarking(pb.EndCause_path_unobservable)
 	}
-	keepsProbes := t.updateProbePause()
-	for _, o := range t.origins {
+	keepsProbes := c.updateProbePause()
+	for _, o := range c.origins {
 		l := &o.limit
 		if o.isClosed || o.isStopping {
 			continue
@@ -158,10 +165,10 @@ func (t *Tracer) paceOrigins() {
 		if l.sendTime != unset && o.sampler != nil && o.session.hasAnswered(l.sendTime) {
 			l.isAcknowledged = true
 		}
-		t.updateMarginPause(o)
-		desired := t.chooseLimit(o, keepsProbes)
-		if t.budget.isHeld {
-			desired = min(desired, t.computeHeldLimit())
+		c.updateMarginPause(o)
+		desired := c.chooseLimit(o, keepsProbes)
+		if c.budget.isHeld {
+			desired = min(desired, c.computeHeldLimit())
 		}
 		switch {
 		case desired != l.desired:
@@ -169,18 +176,18 @@ func (t *Tracer) paceOrigins() {
 		case !l.isAcknowledged || o.sampler == nil || o.sampler.GetMarkLimit() >= desired:
 			l.foreignTime = unset
 		default:
-			t.reviewForeignPause(l)
+			c.checkForeignPause(l)
 		}
 	}
 }
 
-// reviewForeignPause ends a pause that another driver or a restart made, once every hop of the path has answered since.
-func (t *Tracer) reviewForeignPause(l *markLimit) {
+// checkForeignPause ends a pause that another driver or a restart made, once every hop of the path has answered since.
+func (c *samplerController) checkForeignPause(l *markLimit) {
 	if l.foreignTime == unset {
-		l.foreignTime = t.now
+		l.foreignTime = c.now
 	}
 	isPathKnown := true
-	for _, s := range t.sessions {
+	for _, s := range c.sessions {
 		if s.isOnPath && s.state != pb.ArmState_unreachable && !s.hasAnswered(l.foreignTime) {
 			s.requestStatus(l.foreignTime)
 			isPathKnown = false
@@ -192,37 +199,37 @@ func (t *Tracer) reviewForeignPause(l *markLimit) {
 }
 
 // chooseLimit keeps the cap from being spent on packets that can prove nothing.
-func (t *Tracer) chooseLimit(o *origin, keepsProbes bool) uint32 {
+func (c *samplerController) chooseLimit(o *origin, keepsProbes bool) uint32 {
 	switch {
-	case t.hasSession(t.mayLeakProbes):
+	case c.hasSession(c.mayLeakProbes):
 		return 0
-	case t.mayHaveLostTuple(o):
+	case c.mayHaveLostTuple(o):
 		return 0
-	case t.now >= t.computeLatestStart():
+	case c.now >= c.computeLatestStart():
 		return unlimited
-	case t.isPathBlocked(o) || (t.preparation == preparationGranted && t.hasUncountedSilentLink(silentLinkPauseDelay)):
+	case c.isPathBlocked(o) || (c.preparation == preparationGranted && c.hasUncountedSilentLink(silentLinkPauseDelay)):
 		return 0
 	}
-	limit := min(t.chooseCounterLimit(o.GetDirection()), o.pause.getLimit())
+	limit := min(c.chooseCounterLimit(o.GetDirection()), o.pause.getLimit())
 	if keepsProbes {
-		limit = min(limit, t.computeProbeLimit(o))
+		limit = min(limit, c.computeProbeLimit(o))
 	}
 	return limit
 }
 
 // mayLeakProbes reports whether the trace sends probes to s, whose host answers while its agent does not run. Only an agent
 // is certain to keep them from a guest.
-func (t *Tracer) mayLeakProbes(s *session) bool {
-	return t.plan.GetProbe() && s.isAddressed && s.state == pb.ArmState_unreachable && s.agentEndTime != unset &&
-		!t.hasOrigin(func(o *origin) bool { return o.session == s })
+func (c *samplerController) mayLeakProbes(s *session) bool {
+	return c.plan.GetProbe() && s.isAddressed && s.state == pb.ArmState_unreachable && s.agentEndTime != unset &&
+		!c.hasOrigin(func(o *origin) bool { return o.session == s })
 }
 
 // isPathBlocked reports whether packets that o marks now would pass a hop unlogged, and it is worth waiting. A hop that
 // only does not answer probably logs, and keeps its records for later.
-func (t *Tracer) isPathBlocked(o *origin) bool {
-	return t.hasSession(func(s *session) bool {
-		if !s.isOnPath || s == o.session || s.state == pb.ArmState_armed || t.mayPassUnarmed(s) || t.isDrainedHost(s) ||
-			t.hasOrigin(func(other *origin) bool { return other.session == s && !other.isReply() && !other.hasMatched }) {
+func (g *grantPlanner) isPathBlocked(o *origin) bool {
+	return g.hasSession(func(s *session) bool {
+		if !s.isOnPath || s == o.session || s.state == pb.ArmState_armed || g.mayPassUnarmed(s) || g.isDrainedHost(s) ||
+			g.hasOrigin(func(other *origin) bool { return other.session == s && !other.isReply() && !other.hasMatched }) {
 			return false
 		}
 		switch s.state {
@@ -230,25 +237,25 @@ func (t *Tracer) isPathBlocked(o *origin) bool {
 			// A hop that has yet to answer may be the cause of a pause, and is not armed if the first hop arms for each trace.
 			return s.status != nil || (o.sampler != nil && (o.sampler.GetMarkLimit() == 0 || !o.session.status.GetArmsAhead()))
 		case pb.ArmState_refused:
-			return t.now < s.stateTime+timing.refusalTimeout
+			return g.now < s.stateTime+timing.refusalTimeout
 		}
 		// If the first hop arms for each trace, one that has never answered has no rule.
-		return t.isRestarting(s) || (s.status == nil && !s.isDown && o.sampler != nil && !o.session.status.GetArmsAhead() && !s.isSilentFor(t.now, timing.restartTimeout))
+		return g.isRestarting(s) || (s.status == nil && !s.isDown && o.sampler != nil && !o.session.status.GetArmsAhead() && !s.isSilentFor(g.now, timing.restartTimeout))
 	})
 }
 
 // isRearming reports whether s, a hop in the middle of the sample's path, has an agent again but no rule. It forwards marks.
-func (t *Tracer) isRearming(s *session) bool {
-	return (s.state == pb.ArmState_arming || s.state == pb.ArmState_refused) && s.hasForwarded && !s.hasDelivered && len(t.state.GetWindowStartAges()) > 0
+func (g *grantPlanner) isRearming(s *session) bool {
+	return (s.state == pb.ArmState_arming || s.state == pb.ArmState_refused) && s.hasForwarded && !s.hasDelivered && len(g.state.GetWindowStartAges()) > 0
 }
 
 // mayPassUnarmed reports whether marking goes on while s arms again. Deliveries need no record of s, and a pause would
 // expose the trace to further faults for longer.
-func (t *Tracer) mayPassUnarmed(s *session) bool {
-	return t.isRearming(s) && t.loss.hasDelivery && t.loss.signTime == unset && !t.review.hasMissingPacket
+func (g *grantPlanner) mayPassUnarmed(s *session) bool {
+	return g.isRearming(s) && g.loss.hasDelivery && g.loss.signTime == unset && !g.analysis.hasMissingPacket
 }
 
 // isRestarting reports whether s has lost its agent, and can be expected to have one again soon.
-func (t *Tracer) isRestarting(s *session) bool {
-	return s.state == pb.ArmState_unreachable && t.now < s.agentEndTime+timing.restartTimeout
+func (g *grantPlanner) isRestarting(s *session) bool {
+	return s.state == pb.ArmState_unreachable && g.now < s.agentEndTime+timing.restartTimeout
 }

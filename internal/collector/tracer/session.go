@@ -30,11 +30,11 @@ type session struct {
 	addressChecks []*pb.AddressCheck
 
 	// status is the latest one, received at statusTime; epoch is its epoch in the log.
-	status      *pb.HopStatus
-	statusTime  time.Duration
-	statusCount int
-	epoch       *evidence.Epoch
-	heardTime   time.Duration
+	status          *pb.HopStatus
+	statusTime      time.Duration
+	statusCount     int
+	epoch           *evidence.Epoch
+	lastReceiveTime time.Duration
 	// state is derived at each Advance, and has been the same since stateTime.
 	state      pb.ArmState
 	stateTime  time.Duration
@@ -74,12 +74,12 @@ type session struct {
 	// sent is what the request at subscribeTime said.
 	sent          subscription
 	subscribeTime time.Duration
-	needs         needs
+	requests      reportRequests
 	fetches       fetchState
 }
 
-// needs are the reports that the trace asks for. Each Advance states them anew.
-type needs struct {
+// reportRequests are the reports that the trace asks for. Each Advance states them anew.
+type reportRequests struct {
 	// statusTime and fetchTime are when the next request for each is due.
 	statusTime, fetchTime time.Duration
 	// needsClockSample makes a status go with the fetch, so that the watermark is provably that late.
@@ -88,7 +88,7 @@ type needs struct {
 	isAwaited bool
 }
 
-var noNeeds = needs{statusTime: Never, fetchTime: Never}
+var noRequests = reportRequests{statusTime: Never, fetchTime: Never}
 
 // fetchState follows the requests for records.
 type fetchState struct {
@@ -108,7 +108,7 @@ type fetchState struct {
 
 func newSession(switchID string, now time.Duration) *session {
 	return &session{
-		switchID: switchID, state: pb.ArmState_arming, stateTime: now, heardTime: now, needs: noNeeds,
+		switchID: switchID, state: pb.ArmState_arming, stateTime: now, lastReceiveTime: now, requests: noRequests,
 		statusTime: unset, armTime: unset, unansweredSince: unset, backlogTime: unset, agentEndTime: unset, departureTime: unset, subscribeTime: unset,
 		localFailureTime: unset,
 		fetches:          fetchState{time: unset, oldestTime: unset, reorderEnd: unset, missingSince: unset},
@@ -121,26 +121,26 @@ func (s *session) needsWatermarks() bool { return s.isOnPath || len(s.epoch.List
 // requestStatus asks for the reply to a request that is sent at or after dueTime.
 func (s *session) requestStatus(dueTime time.Duration) {
 	if s.subscribeTime < dueTime {
-		s.needs.statusTime = min(s.needs.statusTime, dueTime)
+		s.requests.statusTime = min(s.requests.statusTime, dueTime)
 	}
 }
 
 // pollStatus asks for a new status when the latest is maxAge old.
 func (s *session) pollStatus(maxAge time.Duration) {
 	if s.unansweredSince == unset {
-		s.needs.statusTime = min(s.needs.statusTime, s.statusTime+maxAge)
+		s.requests.statusTime = min(s.requests.statusTime, s.statusTime+maxAge)
 	}
 }
 
 // requestWatermark asks for a watermark that is issued at or after dueTime, and again for as long as the caller does.
 func (s *session) requestWatermark(now, dueTime time.Duration, needsClockSample bool) {
-	s.needs.isAwaited = s.needs.isAwaited || dueTime <= now
+	s.requests.isAwaited = s.requests.isAwaited || dueTime <= now
 	if s.fetches.time >= dueTime {
 		dueTime = s.fetches.time + computeBackoff(timing.fetchRetryDelay, max(0, s.fetches.unansweredCount-1), timing.maxFetchRetryDelay)
 		needsClockSample = true
 	}
-	s.needs.fetchTime = min(s.needs.fetchTime, dueTime)
-	s.needs.needsClockSample = s.needs.needsClockSample || (needsClockSample && dueTime <= now)
+	s.requests.fetchTime = min(s.requests.fetchTime, dueTime)
+	s.requests.needsClockSample = s.requests.needsClockSample || (needsClockSample && dueTime <= now)
 }
 
 // mayHaveWatermark reports whether the watermark that has passed may have been issued at or after minTime.
@@ -180,7 +180,7 @@ func (s *session) acceptStatus(now time.Duration, status *pb.HopStatus, epoch *e
 		s.armTime = now
 	}
 	s.hasLostDeliveryCounts = s.hasLostDeliveryCounts || (s.hasDelivered && previous != nil && previous.GetEpoch() != status.GetEpoch())
-	s.status, s.statusTime, s.heardTime, s.epoch = status, now, now, epoch
+	s.status, s.statusTime, s.lastReceiveTime, s.epoch = status, now, now, epoch
 	s.statusCount++
 	if !s.hasAnswered(s.unansweredSince) {
 		return
@@ -197,7 +197,7 @@ func (s *session) acceptStatus(now time.Duration, status *pb.HopStatus, epoch *e
 // acceptBatch returns how long the batch was waited for. Batches that were held up may be out of order by as long as
 // they were held, and asking for the missing ones again would double the work of the drain. See journal/backlog-drain.md.
 func (s *session) acceptBatch(now time.Duration, batch *pb.RecordBatch) (delay time.Duration) {
-	s.heardTime, s.isOnPath = now, s.isOnPath || len(batch.GetSequenceDeltas()) > 0
+	s.lastReceiveTime, s.isOnPath = now, s.isOnPath || len(batch.GetSequenceDeltas()) > 0
 	f := &s.fetches
 	if batch.GetWatermark() != nil {
 		f.unansweredCount = 0

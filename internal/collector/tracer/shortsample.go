@@ -38,89 +38,89 @@ const (
 
 // decidePreparation reports whether it is known if the sample of o, which has no grant yet, is prepared. That of an
 // idle flow is not, because its first packets may be its only ones.
-func (t *Tracer) decidePreparation(o *origin) (isDecided bool) {
-	if t.preparation != preparationUndecided {
+func (g *grantPlanner) decidePreparation(o *origin) (isDecided bool) {
+	if g.preparation != preparationUndecided {
 		return true
 	}
-	packetCap, dueTime := t.plan.GetPacketCap(), o.firstOpenTime+predictionDelay
-	switch sampleTime := t.computeMarkingTime(packetCap); {
-	case packetCap < minPreparedCap || sampleTime > timing.singleGrantTime || (sampleTime >= timing.shortSampleTime && !t.plan.GetTraceReplies()) ||
-		t.plan.GetProbe() || t.plan.GetWaitsForLoss() || !t.isSoleOrigin(o) || len(t.state.GetGrants()) > 0 || t.now >= t.computeLatestStart():
+	packetCap, dueTime := g.plan.GetPacketCap(), o.firstOpenTime+predictionDelay
+	switch sampleTime := g.computeMarkingTime(packetCap); {
+	case packetCap < minPreparedCap || sampleTime > timing.singleGrantTime || (sampleTime >= timing.shortSampleTime && !g.plan.GetTraceReplies()) ||
+		g.plan.GetProbe() || g.plan.GetWaitsForLoss() || !g.isSoleOrigin(o) || len(g.state.GetGrants()) > 0 || g.now >= g.computeLatestStart():
 	case o.sampler.GetMatchedCount() >= minBusyCount:
-		t.preparation = preparationRunning
+		g.preparation = preparationRunning
 		return true
-	case !o.session.hasAnswered(dueTime) && t.now < dueTime+timing.retryDelay:
+	case !o.session.hasAnswered(dueTime) && g.now < dueTime+timing.retryDelay:
 		if o.session.requestStatus(dueTime); o.hasMatched {
 			o.session.pollStatus(0)
 		}
-		t.wakeAt(dueTime + timing.retryDelay)
+		g.wakeAt(dueTime + timing.retryDelay)
 		return false
 	}
-	t.preparation = preparationOver
+	g.preparation = preparationOver
 	return true
 }
 
 // updatePreparation ends the preparation if one round cannot serve the trace.
-func (t *Tracer) updatePreparation() {
-	if t.preparation != preparationRunning {
+func (g *grantPlanner) updatePreparation() {
+	if g.preparation != preparationRunning {
 		return
 	}
-	forward := t.origins[0]
+	forward := g.origins[0]
 	forward.session.pollStatus(maxBusyGap / 2)
-	if len(t.origins) > 2 || !forward.isOpen() || forward.session.statusTime >= forward.matchTime+maxBusyGap || t.now >= t.computeLatestStart() ||
-		t.hasOrigin(func(o *origin) bool { return o.index > 0 && !o.isReply() }) || t.hasSession(t.mayBeOneOfManyExits) {
-		t.preparation = preparationOver
+	if len(g.origins) > 2 || !forward.isOpen() || forward.session.statusTime >= forward.matchTime+maxBusyGap || g.now >= g.computeLatestStart() ||
+		g.hasOrigin(func(o *origin) bool { return o.index > 0 && !o.isReply() }) || g.hasSession(g.mayBeOneOfManyExits) {
+		g.preparation = preparationOver
 	}
 }
 
 // mayBeOneOfManyExits reports whether s has delivered a packet of a wildcard whose other connections may need further
 // origins of replies.
-func (t *Tracer) mayBeOneOfManyExits(s *session) bool {
-	selector, err := flow.SelectorFromProto(t.origins[0].GetSelector())
-	return err == nil && !selector.IsExact() && t.plan.GetTraceReplies() && slices.ContainsFunc(s.status.GetDeliveries(), func(delivery *pb.Departure) bool {
+func (g *grantPlanner) mayBeOneOfManyExits(s *session) bool {
+	selector, err := flow.SelectorFromProto(g.origins[0].GetSelector())
+	return err == nil && !selector.IsExact() && g.plan.GetTraceReplies() && slices.ContainsFunc(s.status.GetDeliveries(), func(delivery *pb.Departure) bool {
 		tuple, err := flow.TupleFromProto(delivery.GetFlow())
-		return t.findMarker(delivery.GetPacketId()) == t.origins[0] && (err != nil || !selector.Destination.IsSingleIP() || selector.Destination.Addr() != tuple.Destination ||
-			(delivery.GetPeer() == agent.ExternalPortName && len(t.plan.GetPredictedReplyOrigins()) != 1) || (!t.canFollowDeliveries(s) && !selector.Matches(&tuple)))
+		return g.findMarker(delivery.GetPacketId()) == g.origins[0] && (err != nil || !selector.Destination.IsSingleIP() || selector.Destination.Addr() != tuple.Destination ||
+			(delivery.GetPeer() == agent.ExternalPortName && len(g.plan.GetPredictedReplyOrigins()) != 1) || (!g.canFollowDeliveries(s) && !selector.Matches(&tuple)))
 	})
 }
 
 // grantPreparedSample appends the first round once takers has every origin that needs IDs.
-func (t *Tracer) grantPreparedSample(grants []*pb.Grant, takers []*origin) []*pb.Grant {
-	forward, reply, packetCap := t.origins[0], t.origins[len(t.origins)-1], t.plan.GetPacketCap()
+func (g *grantPlanner) grantPreparedSample(grants []*pb.Grant, takers []*origin) []*pb.Grant {
+	forward, reply, packetCap := g.origins[0], g.origins[len(g.origins)-1], g.plan.GetPacketCap()
 	var replyShare float64
 	switch {
 	case !slices.Contains(takers, forward):
 		return grants
-	case !t.loss.hasDelivery || t.now >= max(forward.discovery.useTime, reply.discovery.grantTime)+timing.rateCheckDelay || reply.isClosed || (t.plan.GetTraceReplies() && reply == forward && len(t.newOrigins) == 0):
-		t.preparation = preparationOver
+	case !g.loss.hasDelivery || g.now >= max(forward.discovery.useTime, reply.discovery.grantTime)+timing.rateCheckDelay || reply.isClosed || (g.plan.GetTraceReplies() && reply == forward && len(g.newOrigins) == 0):
+		g.preparation = preparationOver
 		return grants
-	case t.hasUncountedSilentLink(0):
+	case g.hasUncountedSilentLink(0):
 		return grants
-	case !t.plan.GetTraceReplies():
+	case !g.plan.GetTraceReplies():
 	case reply == forward || !reply.isOpen():
 		return grants
 	case !reply.hasMatched && reply.GetFollowsDeliveries() && forward.isWildcard && forward.discovery.grantTime < reply.firstOpenTime:
 		// The origin has missed the reply to the first delivery, and that connection may have no other.
-		return t.grantDiscoveryIDs(grants, forward, 1)
+		return g.grantDiscoveryIDs(grants, forward, 1)
 	case !reply.hasMatched:
-		if !t.isSlow(reply) {
+		if !g.isSlow(reply) {
 			return grants
 		}
 	case !slices.Contains(takers, reply):
 		return grants
 	default:
 		var isKnown bool
-		if replyShare, isKnown = t.measureReplyShare(forward, reply); !isKnown {
+		if replyShare, isKnown = g.measureReplyShare(forward, reply); !isKnown {
 			reply.session.pollStatus(timing.statusPollInterval)
 			return grants
 		}
 	}
-	usableCount := min(measurePacketRate(forward), t.getMarkRate()) * preparedRoundTime.Seconds() / (1 - replyShare)
+	usableCount := min(measurePacketRate(forward), g.getMarkRate()) * preparedRoundTime.Seconds() / (1 - replyShare)
 	roundSize := min(countFreeIDs(grants, packetCap), max(packetCap/sharedRoundDivisor, uint32(usableCount)))
 	replyCount := min(roundSize/2, uint32(math.Ceil(replyShare*float64(roundSize))))
-	grants = appendGrants(grants, 0, forward.epoch, false, roundSize-replyCount, t.getAllowedIDs(forward), countProvisionalIDs(packetCap))
-	t.preparation = preparationGranted
-	return appendGrants(grants, uint32(reply.index), reply.epoch, false, replyCount, t.getAllowedIDs(reply), countProvisionalIDs(packetCap))
+	grants = appendGrants(grants, 0, forward.epoch, false, roundSize-replyCount, g.getAllowedIDs(forward), countProvisionalIDs(packetCap))
+	g.preparation = preparationGranted
+	return appendGrants(grants, uint32(reply.index), reply.epoch, false, replyCount, g.getAllowedIDs(reply), countProvisionalIDs(packetCap))
 }
 
 // measurePacketRate returns the packets that o has matched in a second, since it opened.
@@ -129,22 +129,22 @@ func measurePacketRate(o *origin) float64 {
 }
 
 // measureReplyShare returns the share of the marks that reply will make. It is half unless replies are clearly fewer.
-func (t *Tracer) measureReplyShare(forward, reply *origin) (share float64, isKnown bool) {
+func (g *grantPlanner) measureReplyShare(forward, reply *origin) (share float64, isKnown bool) {
 	forwardRate, replyRate := measurePacketRate(forward), measurePacketRate(reply)
 	if requestCount := reply.sampler.GetWatchedRequestCount(); requestCount > 0 {
 		// It matches only the connections of marked requests so far.
 		replyRate = forwardRate * float64(reply.sampler.GetMatchedCount()) / float64(requestCount)
 	}
-	if forwardRate = min(forwardRate, t.getMarkRate()); replyRate >= forwardRate/2 {
+	if forwardRate = min(forwardRate, g.getMarkRate()); replyRate >= forwardRate/2 {
 		return 0.5, true
 	}
 	return replyRate / (forwardRate + replyRate), reply.session.statusTime >= reply.stateTime+timing.idleReplyTime
 }
 
 // hasUncountedSilentLink reports whether a link has been silent for minDuration, and its counters may be live soon.
-func (t *Tracer) hasUncountedSilentLink(minDuration time.Duration) bool {
-	return slices.ContainsFunc(t.silentLinks, func(link silentLink) bool {
-		t.wakeAt(link.since + minDuration)
-		return link.liveTime == unset && t.now >= link.since+minDuration && t.now < link.since+timing.answerTimeout
+func (g *grantPlanner) hasUncountedSilentLink(minDuration time.Duration) bool {
+	return slices.ContainsFunc(g.silentLinks, func(link silentLink) bool {
+		g.wakeAt(link.since + minDuration)
+		return link.liveTime == unset && g.now >= link.since+minDuration && g.now < link.since+timing.answerTimeout
 	})
 }

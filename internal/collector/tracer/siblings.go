@@ -13,32 +13,32 @@ import (
 const firstIDDivisor = 8
 
 // needsFirstID reports whether o, which has not matched, is to get an ID in advance.
-func (t *Tracer) needsFirstID(grants []*pb.Grant, o *origin) bool {
-	return !slices.ContainsFunc(grants, o.holds) && (o.GetIsPredicted() || (!o.isReply() && t.canSpareFirstIDs()))
+func (g *grantPlanner) needsFirstID(grants []*pb.Grant, o *origin) bool {
+	return !slices.ContainsFunc(grants, o.holds) && (o.GetIsPredicted() || (!o.isReply() && g.canSpareFirstIDs()))
 }
 
-func (t *Tracer) canSpareFirstIDs() bool {
-	return t.plan.GetPacketCap() >= firstIDDivisor*uint32(len(t.plan.GetOrigins())+len(t.plan.GetPredictedReplyOrigins())-1)
+func (g *grantPlanner) canSpareFirstIDs() bool {
+	return g.plan.GetPacketCap() >= firstIDDivisor*uint32(len(g.plan.GetOrigins())+len(g.plan.GetPredictedReplyOrigins())-1)
 }
 
 // grantFirstID gives o one ID. A small cap spares only ID 0, which is kept for the first reply.
-func (t *Tracer) grantFirstID(grants []*pb.Grant, o *origin) []*pb.Grant {
-	allowed := t.getAllowedIDs(o)
-	if !t.canSpareFirstIDs() {
+func (g *grantPlanner) grantFirstID(grants []*pb.Grant, o *origin) []*pb.Grant {
+	allowed := g.getAllowedIDs(o)
+	if !g.canSpareFirstIDs() {
 		allowed.end = 1
 	}
-	return appendGrants(grants, uint32(o.index), o.epoch, false, 1, allowed, countProvisionalIDs(t.plan.GetPacketCap()))
+	return appendGrants(grants, uint32(o.index), o.epoch, false, 1, allowed, countProvisionalIDs(g.plan.GetPacketCap()))
 }
 
 // stopIdleSiblings stops the forward origins that have not matched once the others have used the rest of the cap.
-func (t *Tracer) stopIdleSiblings() {
-	if t.hasOrigin(func(o *origin) bool { return !o.isReply() && o.hasMatched && !o.isClosed }) ||
-		!t.hasOrigin(func(o *origin) bool {
+func (g *grantPlanner) stopIdleSiblings() {
+	if g.hasOrigin(func(o *origin) bool { return !o.isReply() && o.hasMatched && !o.isClosed }) ||
+		!g.hasOrigin(func(o *origin) bool {
 			return !o.isReply() && o.hasMatched && o.closeState == pb.SamplerState_sampler_cap_reached
 		}) {
 		return
 	}
-	for _, o := range t.origins[:len(t.plan.GetOrigins())] {
-		o.isStopping = o.isStopping || (o.isOpen() && !o.hasMatched && t.countUnused(o) > 0)
+	for _, o := range g.origins[:len(g.plan.GetOrigins())] {
+		o.isStopping = o.isStopping || (o.isOpen() && !o.hasMatched && g.countUnused(o) > 0)
 	}
 }

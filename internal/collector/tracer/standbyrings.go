@@ -30,10 +30,10 @@ func newStandbyRings(plan *pb.TracePlan) standbyRings {
 }
 
 // watchStandbys starts a ring at each standby of a switch that status, one of sender, has a new departure to.
-func (t *Tracer) watchStandbys(sender *session, status *pb.HopStatus) {
-	w, departures := &t.standbyRings, status.GetDepartures()
+func (k *linkWatcher) watchStandbys(sender *session, status *pb.HopStatus) {
+	w, departures := &k.standbyRings, status.GetDepartures()
 	followedCount := w.followedCounts[status.GetEpoch()]
-	if !w.isNeeded || t.phase != marking || !status.GetHasFingerprints() || len(departures) <= followedCount {
+	if !w.isNeeded || k.phase != marking || !status.GetHasFingerprints() || len(departures) <= followedCount {
 		return
 	}
 	if w.followedCounts == nil {
@@ -41,13 +41,13 @@ func (t *Tracer) watchStandbys(sender *session, status *pb.HopStatus) {
 	}
 	w.followedCounts[status.GetEpoch()] = len(departures)
 	for _, departure := range departures[followedCount:] {
-		for _, group := range t.plan.GetFailoverGroups() {
+		for _, group := range k.plan.GetFailoverGroups() {
 			if !isWatchedGroup(group) || !slices.Contains(group.GetSwitchIds(), departure.GetPeer()) {
 				continue
 			}
 			for _, memberID := range group.GetSwitchIds() {
 				if memberID != departure.GetPeer() && memberID != sender.switchID {
-					t.addRingScope(t.openSession(memberID), departure.GetFlow())
+					k.addRingScope(k.openSession(memberID), departure.GetFlow())
 				}
 			}
 		}
@@ -56,7 +56,7 @@ func (t *Tracer) watchStandbys(sender *session, status *pb.HopStatus) {
 
 // addRingScope makes standby keep the fingerprints of sent. A second pair of addresses widens the ring to its network,
 // because the next mark of such a flow may have a third.
-func (t *Tracer) addRingScope(standby *session, sent *pb.NetworkFlow) {
+func (k *linkWatcher) addRingScope(standby *session, sent *pb.NetworkFlow) {
 	tuple, err := flow.TupleFromProto(sent)
 	if err != nil {
 		return
@@ -74,7 +74,7 @@ func (t *Tracer) addRingScope(standby *session, sent *pb.NetworkFlow) {
 		scope = &pb.NetworkFlow{Network: tuple.Network}
 	}
 	if standby.ringScopes == nil {
-		t.log.WatchedStandbyIDs = append(t.log.WatchedStandbyIDs, standby.switchID)
+		k.log.WatchedStandbyIDs = append(k.log.WatchedStandbyIDs, standby.switchID)
 	}
 	standby.ringScopes = append(standby.ringScopes, scope)
 }

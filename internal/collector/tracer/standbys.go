@@ -11,33 +11,33 @@ import (
 
 // countStandbys starts counters at the standbys of each link on which marks have vanished. One that has taken
 // over the receiver's address logs nothing if the marks are stripped on the way to it.
-func (t *Tracer) countStandbys() {
+func (k *linkWatcher) countStandbys() {
 	// A link that fails in mid-trace gives no other sign before the end of marking, when counters would be too late.
-	if t.phase == marking && len(t.plan.GetFailoverGroups()) > 0 && t.hasSession(func(s *session) bool { return s.status.GetDeliveryGapCount() > 0 }) {
-		t.noteLossSign(t.now - timing.silentLinkDelay)
+	if k.phase == marking && len(k.plan.GetFailoverGroups()) > 0 && k.hasSession(func(s *session) bool { return s.status.GetDeliveryGapCount() > 0 }) {
+		k.noteLossSign(k.now - timing.silentLinkDelay)
 	}
-	for _, receiverID := range t.review.lossyReceiverIDs {
-		for _, sender := range t.sessions {
+	for _, receiverID := range k.analysis.lossyReceiverIDs {
+		for _, sender := range k.sessions {
 			if slices.Contains(sender.status.GetNextSwitchIds(), receiverID) {
-				t.countLinkStandbys(sender, receiverID)
+				k.countLinkStandbys(sender, receiverID)
 			}
 		}
 	}
 }
 
 // countLinkStandbys is countStandbys for one link.
-func (t *Tracer) countLinkStandbys(sender *session, receiverID string) {
-	for _, standby := range t.listStandbys(sender, receiverID) {
+func (k *linkWatcher) countLinkStandbys(sender *session, receiverID string) {
+	for _, standby := range k.listStandbys(sender, receiverID) {
 		if standby.keepsStandbyRing() {
 			continue
 		}
 		standby.isCountingStandby = true
-		t.countNewFlows(sender, standby, sender.listDepartures(t.now, receiverID), maxCounterCount/2)
+		k.countNewFlows(sender, standby, sender.listDepartures(k.now, receiverID), maxCounterCount/2)
 	}
 }
 
 // awaitsStandbyCounters reports whether a standby of the receiver of link is about to count. Only later marks can prove a loss.
-func (t *Tracer) awaitsStandbyCounters(link *silentLink) bool {
+func (t *hopTable) awaitsStandbyCounters(link *silentLink) bool {
 	endTime := t.computeFirstProofTime(link) + timing.answerTimeout
 	if t.now >= endTime || !slices.ContainsFunc(t.listStandbys(link.sender, link.receiver.switchID), func(standby *session) bool {
 		if standby.keepsStandbyRing() {
@@ -52,7 +52,7 @@ func (t *Tracer) awaitsStandbyCounters(link *silentLink) bool {
 }
 
 // listStandbys returns the armed switches that share a failover group with switchID, and to which sender sends no mark.
-func (t *Tracer) listStandbys(sender *session, switchID string) (standbys []*session) {
+func (t *hopTable) listStandbys(sender *session, switchID string) (standbys []*session) {
 	for _, group := range t.plan.GetFailoverGroups() {
 		if _, isMember := slices.BinarySearch(group.GetSwitchIds(), switchID); !isMember {
 			continue
@@ -70,15 +70,15 @@ func (t *Tracer) listStandbys(sender *session, switchID string) (standbys []*ses
 // readStandbys reads the counters of countStandbys as soon as marking has ended. Those that started too late for the marks
 // need the later readings, which come at growing intervals, and the verdict waits until they have run for the transit bound,
 // and cover the last mark.
-func (t *Tracer) readStandbys() {
-	for _, s := range t.sessions {
+func (k *linkWatcher) readStandbys() {
+	for _, s := range k.sessions {
 		if s.isCountingStandby && len(s.counters) > 0 && s.state == pb.ArmState_armed {
-			hasCounted := s.mayHaveWatermark(t.computeQuietTime()) && slices.ContainsFunc(s.epoch.Watermark().GetCounters(), func(reading *pb.CounterReading) bool {
-				return time.Duration(reading.GetReadTime()-reading.GetArmedSince()) >= t.getTransitBound()
+			hasCounted := s.mayHaveWatermark(k.computeQuietTime()) && slices.ContainsFunc(s.epoch.Watermark().GetCounters(), func(reading *pb.CounterReading) bool {
+				return time.Duration(reading.GetReadTime()-reading.GetArmedSince()) >= k.getTransitBound()
 			})
-			s.requestWatermark(t.now, max(t.ending.closeTime, s.fetches.time+max(timing.unsettledPollInterval, (s.fetches.time-t.ending.closeTime)/2)), false)
-			if !hasCounted && s.status.GetCounterError() == "" && t.now < t.computeDueTime()-timing.answerTimeout {
-				t.review.addPending(&proof.Missing{Result: fact.Result{SwitchID: s.switchID, DueTime: fact.DistantFuture}}, false)
+			s.requestWatermark(k.now, max(k.termination.closeTime, s.fetches.time+max(timing.unsettledPollInterval, (s.fetches.time-k.termination.closeTime)/2)), false)
+			if !hasCounted && s.status.GetCounterError() == "" && k.now < k.computeDueTime()-timing.answerTimeout {
+				k.analysis.addPending(&proof.Missing{Result: fact.Result{SwitchID: s.switchID, DueTime: fact.DistantFuture}}, false)
 			}
 		}
 	}

@@ -65,12 +65,12 @@ var timing = struct {
 	// lossRiseTimeout after they last rose.
 	lossPollInterval, lossRiseTimeout time.Duration
 
-	// The evidence is analyzed at most every markingReviewInterval while marking goes on, and every awaitedReviewInterval
+	// The evidence is analyzed at most every markingAnalysisInterval while marking goes on, and every awaitedAnalysisInterval
 	// while requested watermarks are missing.
-	markingReviewInterval, awaitedReviewInterval time.Duration
-	// Reports that answer no premise, such as the periodic readings of a link, are analyzed together, every readingReviewInterval.
-	// Clock samples and empty watermarks wait for idleReviewInterval.
-	readingReviewInterval, idleReviewInterval time.Duration
+	markingAnalysisInterval, awaitedAnalysisInterval time.Duration
+	// Reports that answer no premise, such as the periodic readings of a link, are analyzed together, every readingAnalysisInterval.
+	// Clock samples and empty watermarks wait for idleAnalysisInterval.
+	readingAnalysisInterval, idleAnalysisInterval time.Duration
 	// The last packet gets lastPacketMargin to cross the path. driftMargin covers the rate error between a clock sample
 	// and the watermark that follows it, and clockMargin the uncertainty of an older sample.
 	lastPacketMargin, driftMargin, clockMargin time.Duration
@@ -124,9 +124,9 @@ var timing = struct {
 	minRoundInterval: 1500 * time.Millisecond, lossPollInterval: time.Second, lossRiseTimeout: 2 * time.Second, deliveryCheckInterval: 500 * time.Millisecond,
 	echoMargin: 700 * time.Millisecond,
 
-	markingReviewInterval: 500 * time.Millisecond, awaitedReviewInterval: 900 * time.Millisecond, readingReviewInterval: 1500 * time.Millisecond,
-	idleReviewInterval: 6 * time.Second,
-	lastPacketMargin:   20 * time.Millisecond, driftMargin: time.Millisecond, clockMargin: 150 * time.Millisecond,
+	markingAnalysisInterval: 500 * time.Millisecond, awaitedAnalysisInterval: 900 * time.Millisecond, readingAnalysisInterval: 1500 * time.Millisecond,
+	idleAnalysisInterval: 6 * time.Second,
+	lastPacketMargin:     20 * time.Millisecond, driftMargin: time.Millisecond, clockMargin: 150 * time.Millisecond,
 	pathTimeout: 2 * time.Second, secondDriverEndDelay: 3 * time.Second,
 	cancelTimeout: 1500 * time.Millisecond, linkCancelTimeout: 15 * time.Second,
 

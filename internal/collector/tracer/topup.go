@@ -20,7 +20,7 @@ const (
 )
 
 // hasManyReplyPorts reports whether the connections of a wildcard have been delivered at several ports.
-func (t *Tracer) hasManyReplyPorts() bool {
+func (t *originTable) hasManyReplyPorts() bool {
 	portCount := 0
 	for _, o := range t.origins {
 		if o.isReply() && !o.isUnusedPrediction() && o.closeState != pb.SamplerState_sampler_port_removed && o.isWildcard {
@@ -31,29 +31,29 @@ func (t *Tracer) hasManyReplyPorts() bool {
 }
 
 // topUpIDs appends a round of grants for takers, if one of them has used half of what it is to hold.
-func (t *Tracer) topUpIDs(grants []*pb.Grant, takers []*origin) []*pb.Grant {
-	packetCap := t.plan.GetPacketCap()
+func (g *grantPlanner) topUpIDs(grants []*pb.Grant, takers []*origin) []*pb.Grant {
+	packetCap := g.plan.GetPacketCap()
 	freeCount := countFreeIDs(grants, packetCap)
-	forwardBudget := freeCount - min(freeCount, t.computeReplyReserve(grants))
-	if t.hasOrigin(func(o *origin) bool { return o.isReply() && o.hasMatched }) {
+	forwardBudget := freeCount - min(freeCount, g.computeReplyReserve(grants))
+	if g.hasOrigin(func(o *origin) bool { return o.isReply() && o.hasMatched }) {
 		// Replies flow, so an origin that opens after the cap is granted would have had some too.
-		for _, o := range t.origins {
+		for _, o := range g.origins {
 			if o.GetFollowsDeliveries() && !o.hasMatched && !o.isClosed && !o.isStopping && !o.isUnusedPrediction() && o.session.state == pb.ArmState_armed &&
 				o.session.status.GetArmsAhead() && o.epoch != 0 {
 				takers = append(takers, o)
 			}
 		}
 	}
-	gateways := t.listActiveGateways()
+	gateways := g.listActiveGateways()
 	shares, isDue, isForwardRunning := make([]share, len(takers)), false, false
 	for index, o := range takers {
-		rate, unusedCount := t.measureActiveRate(o), float64(t.countUnused(o))
+		rate, unusedCount := g.measureActiveRate(o), float64(g.countUnused(o))
 		heldCount := max(minHeldCount, math.Ceil(rate*holdingTime.Seconds()))
 		switch {
 		case slices.Contains(gateways, o):
-			rate = min(t.getOriginRate(o), max(rate/2, o.measureMatchRate()))
+			rate = min(g.getOriginRate(o), max(rate/2, o.measureMatchRate()))
 			heldCount = max(minGatewayHeldCount, min(math.Ceil(rate*gatewayHoldingTime.Seconds()), maxGrantGrowth*float64(o.sampler.GetMarkedCount()+1)))
-		case o.isReply() && !t.hasManyReplyPorts():
+		case o.isReply() && !g.hasManyReplyPorts():
 			heldCount = max(minGatewayHeldCount, heldCount)
 		case o.isReply():
 			// A few marks say little about its rate.
@@ -64,7 +64,7 @@ func (t *Tracer) topUpIDs(grants []*pb.Grant, takers []*origin) []*pb.Grant {
 		shares[index] = share{isReply: o.isReply(), rate: rate, unusedCount: unusedCount, maxUnusedCount: heldCount, keepsShare: slices.Contains(gateways, o)}
 		if o.isReply() && o.sampler.GetDeliveryCount() > 0 {
 			// The last IDs go to the ports with the fewest marks for their deliveries.
-			shares[index].rate = min(rate, t.getMarkRate()*float64(o.sampler.GetDeliveryCount())/float64(t.countGranted(o, grants)+1)/float64(len(takers)))
+			shares[index].rate = min(rate, g.getMarkRate()*float64(o.sampler.GetDeliveryCount())/float64(g.countGranted(o, grants)+1)/float64(len(takers)))
 		}
 		isDue = isDue || (unusedCount <= heldCount/2 && (o.isReply() || forwardBudget > 0))
 		isForwardRunning = isForwardRunning || (!o.isReply() && gateways == nil && unusedCount > rate*minTopUpInterval.Seconds())
@@ -80,17 +80,17 @@ func (t *Tracer) topUpIDs(grants []*pb.Grant, takers []*origin) []*pb.Grant {
 			shares[index].maxUnusedCount = 1
 		}
 	}
-	divideIDs(shares, freeCount, forwardBudget, t.computeReplyBudget(grants), math.Inf(1))
+	divideIDs(shares, freeCount, forwardBudget, g.computeReplyBudget(grants), math.Inf(1))
 	for index, o := range takers {
-		grants = appendGrants(grants, uint32(o.index), o.epoch, false, shares[index].addedCount, t.getAllowedIDs(o), countProvisionalIDs(packetCap))
+		grants = appendGrants(grants, uint32(o.index), o.epoch, false, shares[index].addedCount, g.getAllowedIDs(o), countProvisionalIDs(packetCap))
 	}
 	return grants
 }
 
 // measureActiveRate is measureRate without the time in which o waited for its first packet.
-func (t *Tracer) measureActiveRate(o *origin) float64 {
-	if o.sampler.GetMarkedCount() == 0 || t.plan.GetWaitsForLoss() {
-		return t.measureRate(o)
+func (g *grantPlanner) measureActiveRate(o *origin) float64 {
+	if o.sampler.GetMarkedCount() == 0 || g.plan.GetWaitsForLoss() {
+		return g.measureRate(o)
 	}
-	return min(t.getMarkRate(), float64(o.sampler.GetMarkedCount()+1)/max(0, o.getWindowUsed()-o.discovery.idleTime).Seconds())
+	return min(g.getMarkRate(), float64(o.sampler.GetMarkedCount()+1)/max(0, o.getWindowUsed()-o.discovery.idleTime).Seconds())
 }

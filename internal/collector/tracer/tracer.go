@@ -9,10 +9,8 @@
 package tracer
 
 import (
-	"slices"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/verdict/evidence"
 	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -89,79 +87,43 @@ const (
 
 // Tracer drives one trace. It is not safe for concurrent use. It keeps, and does not change, the messages that it is given.
 type Tracer struct {
-	config   Config
-	plan     *pb.TracePlan
-	deadline time.Duration
-	phase    phase
+	// rateModel embeds, in turn, traceProgress, originTable, hopTable and traceContext. None of them can use a later one.
+	rateModel
 
-	state   *pb.TraceState
-	version int64
-	// writeTime is when the write in flight began.
-	writeTime time.Duration
-	// outages are the periods in which the trace was not served.
-	outages []*pb.Interval
-	// startDelay, unless it is nil, is shorter than timing.minOutage but has left too little of a short deadline for a sample.
-	startDelay *pb.Interval
+	// Each component has state of its own, and reaches only the layer or the component that it embeds.
+	path      pathFollower
+	grants    grantPlanner
+	samplers  samplerController
+	nics      nicFollower
+	replies   replyWatcher
+	links     linkWatcher
+	analyzer  evidenceAnalyzer
+	earlyEnds earlyEndPolicy
 
-	log      evidence.Log
-	sessions []*session
-	origins  []*origin
-	// sessionsByID has the members of sessions.
-	sessionsByID map[string]*session
-	// The log's events up to eventCount have been acted on.
-	eventCount int
-	// newOrigins await their write to the store.
-	newOrigins     []*pb.Origin
-	nextLookupTime time.Duration
-	watchedUntil   time.Duration
-	silentLinks    []silentLink
-	openedHints    hintSet
-	// probePauseTime is since when every sampler has kept its last probes.
-	probePauseTime time.Duration
-
-	// isPredicting is set once the flow has been idle, and hasOmittedOrigins once a limit has left replies unwatched.
-	isPredicting, hasOmittedOrigins bool
-
-	preparation preparation
-
-	spread       spread
-	loss         lossWatch
-	compact      compactLinks
-	standbyRings standbyRings
-	review       review
-	ending       ending
-	attachment   attachment
-	admission    admission
-	budget       markBudget
-	refusals     refusals
-
+	compact     compactLinks
+	admission   admission
+	refusals    refusals
 	ownerLookup ownerLookup
-
-	now time.Duration
-	// actions are those of the running or the latest call of Advance.
-	actions Actions
+	// watchedUntil is until when a client waits for the trace's progress.
+	watchedUntil time.Duration
 }
 
 // New returns a Tracer that starts, or takes over, the trace in config.
 func New(now time.Duration, config Config) *Tracer {
-	duration := config.Plan.GetDeadline().AsDuration()
-	t := &Tracer{
-		config: config, plan: config.Plan, now: now, deadline: config.SubmitTime + duration, actions: Actions{WakeTime: now},
-		writeTime: unset, nextLookupTime: now, watchedUntil: unset, probePauseTime: unset, sessionsByID: map[string]*session{},
-		loss: lossWatch{signTime: unset, roundTime: unset, riseTime: unset, pollTime: unset, undeliveredSince: unset}, review: review{time: unset},
-		standbyRings: newStandbyRings(config.Plan),
-		admission:    newAdmission(config.Plan.GetPacketCap(), config.RecordLimit),
-	}
-	t.ending = ending{dueTime: t.deadline - min(timing.commitMargin, duration/10), closeTime: unset, stopTime: unset, drainTime: unset}
-	t.attachment = attachment{startTime: unset, writeTime: unset, leasedStartTime: t.deadline}
+	t := &Tracer{watchedUntil: unset, admission: newAdmission(config.Plan.GetPacketCap(), config.RecordLimit)}
+	t.traceProgress = newTraceProgress(originTable{hopTable: newHopTable(newTraceContext(now, config))})
+	t.path, t.replies = pathFollower{traceProgress: &t.traceProgress}, replyWatcher{traceProgress: &t.traceProgress}
+	t.links = linkWatcher{traceProgress: &t.traceProgress, standbyRings: newStandbyRings(config.Plan)}
+	t.grants, t.nics = grantPlanner{rateModel: &t.rateModel}, nicFollower{rateModel: &t.rateModel, nextLookupTime: now}
+	t.samplers = samplerController{grantPlanner: &t.grants, probePauseTime: unset}
+	t.analyzer, t.earlyEnds = evidenceAnalyzer{&t.links}, earlyEndPolicy{&t.rateModel}
 	hasGrants := len(config.State.GetGrants()) > 0
 	if !hasGrants && now > t.computeLatestStart() && now-config.SubmitTime < timing.minOutage {
 		t.startDelay = &pb.Interval{Start: int64(config.SubmitTime), End: int64(now)}
 	}
 	if hasGrants || t.startDelay != nil {
-		t.ending.dueTime = max(t.ending.dueTime, now+timing.takeoverTime)
+		t.termination.dueTime = max(t.termination.dueTime, now+timing.takeoverTime)
 	}
-	t.log.Owners.IsProvisional, t.log.ListedSwitchIDs = true, config.Plan.GetHintSwitchIds()
 	t.adoptOutages()
 	t.adoptState(config.State, config.Version)
 	return t
@@ -175,9 +137,6 @@ func (t *Tracer) IsOnPath(switchID string) bool {
 	s := t.findSession(switchID)
 	return s != nil && s.isOnPath
 }
-
-// isSecondDriver reports whether another collector may have been driving the trace since before this one.
-func (t *Tracer) isSecondDriver() bool { return t.config.State.GetNeedsSecondDriver() }
 
 // setTime begins every call. A call that comes long after the wake time shows that the collector did not run.
 func (t *Tracer) setTime(now time.Duration) {
@@ -235,15 +194,15 @@ func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.Hop
 	}
 	if t.log.GetCompactRevision() != revision {
 		s.claimTime = t.now
-		t.review.noteChange(moderateChange)
+		t.analysis.noteChange(moderateChange)
 	}
 	t.compact.noteStatus(t.now, status)
-	t.review.noteChange(t.classifyStatus(s, status))
-	t.review.noteReport(t.now, switchID)
+	t.analysis.noteChange(t.analyzer.classifyStatus(s, status))
+	t.analysis.noteReport(t.now, switchID)
 	t.endLocalFailure(s)
 	s.acceptStatus(t.now, status, t.log.FindEpoch(switchID, status.GetEpoch()))
-	t.followStatus(s, status)
-	t.watchStandbys(s, status)
+	t.path.followStatus(s, status)
+	t.links.watchStandbys(s, status)
 	return nil
 }
 
@@ -256,14 +215,14 @@ func (t *Tracer) HandleBatch(now time.Duration, switchID string, batch *pb.Recor
 		return nil
 	}
 	batch = t.refuseProbesInBatch(s, batch)
-	t.review.noteReport(t.now, switchID)
-	if delay := s.acceptBatch(t.now, batch); delay >= timing.answerTimeout && t.review.backlogEnd == 0 {
-		t.review.backlogStart, t.review.backlogEnd = t.now, t.now+min(delay, timing.maxBacklogWait)
+	t.analysis.noteReport(t.now, switchID)
+	if delay := s.acceptBatch(t.now, batch); delay >= timing.answerTimeout && t.analysis.backlogEnd == 0 {
+		t.analysis.backlogStart, t.analysis.backlogEnd = t.now, t.now+min(delay, timing.maxBacklogWait)
 	}
 	t.log.ReceiveTime = t.now
-	lackedRound := t.lacksRoundWatermark(s)
+	lackedRound := t.analyzer.lacksRoundWatermark(s)
 	err := t.log.AddBatch(switchID, batch)
-	t.review.noteChange(t.classifyBatch(batch, lackedRound && !t.lacksRoundWatermark(s)))
+	t.analysis.noteChange(t.analyzer.classifyBatch(batch, lackedRound && !t.analyzer.lacksRoundWatermark(s)))
 	return err
 }
 
@@ -287,7 +246,7 @@ func (t *Tracer) Advance(now time.Duration) Actions {
 		t.actions.Done = true
 		return t.actions
 	}
-	t.followRecords()
+	t.path.followRecords()
 	for _, s := range t.sessions {
 		t.updateSession(s)
 	}
@@ -300,7 +259,7 @@ func (t *Tracer) Advance(now time.Duration) Actions {
 		t.drive()
 	}
 	t.claimDepartures()
-	t.checkAddresses()
+	t.links.checkAddresses()
 	t.updateAdmission()
 	t.updateMarkDemand()
 	for _, s := range t.sessions {
@@ -313,34 +272,34 @@ func (t *Tracer) Advance(now time.Duration) Actions {
 func (t *Tracer) drive() {
 	t.noteStartDelay()
 	t.extendLeases()
-	t.lookForNIC()
-	t.stopIdleSiblings()
+	t.nics.lookForNIC()
+	t.grants.stopIdleSiblings()
 	t.stopGatewaysTogether()
 	t.stopOrigins()
-	t.predictReplyOrigins()
+	t.replies.predictReplyOrigins()
 	t.updatePhase()
 	t.watchForLoss()
-	summary := t.updateReview()
-	t.openHints()
+	summary := t.analyzer.updateAnalysis()
+	t.path.openHints()
 	if t.phase == marking {
-		t.endEarly()
-		t.countSilentLinks()
-		t.endOnDenial()
-		t.updateSpread()
+		t.earlyEnds.endEarly()
+		t.links.countSilentLinks()
+		t.earlyEnds.endOnDenial()
+		t.updatePacing()
 		t.balanceGateways()
-		t.paceOrigins()
+		t.samplers.paceOrigins()
 	}
 	if !t.conclude(summary) && t.refusals.count == 0 {
-		t.writeProgress()
+		t.grants.writeProgress()
 	}
 }
 
 func (t *Tracer) adoptState(state *pb.TraceState, version int64) {
 	if state.GetWithdrawnOriginCount() > t.state.GetWithdrawnOriginCount() {
-		t.ending.stopCause, t.ending.stopTime, t.review.earlyEnd = pb.EndCause_end_cause_unspecified, unset, earlyEnd{}
+		t.termination.stopCause, t.termination.stopTime, t.analysis.earlyEnd = pb.EndCause_end_cause_unspecified, unset, earlyEnd{}
 	}
 	t.state, t.version = state, version
-	t.review.noteChange(minorChange)
+	t.analysis.noteChange(minorChange)
 	if state.GetDecided() && t.phase < attaching {
 		t.phase = attaching
 	}
@@ -353,51 +312,6 @@ func (t *Tracer) adoptState(state *pb.TraceState, version int64) {
 	}
 }
 
-func (t *Tracer) isWriting() bool { return t.writeTime != unset }
-
-// write asks the caller to store update, whose state must be a copy. No other write may be in flight.
-func (t *Tracer) write(update *pb.TraceUpdate) {
-	state := update.GetState()
-	state.SwitchIds, state.PathSwitchIds, state.Age = nil, nil, int64(t.now-t.config.SubmitTime)
-	for _, s := range t.sessions {
-		if state.SwitchIds = append(state.SwitchIds, s.switchID); s.isOnPath {
-			state.PathSwitchIds = append(state.PathSwitchIds, s.switchID)
-		}
-	}
-	state.NeedsSecondDriver, state.AddedDriverNames = t.needsSecondDriver(), t.listAddedDrivers()
-	state.OutageAges, t.writeTime = ShiftPeriods(t.outages, -t.config.SubmitTime), t.now
-	t.actions.Update, t.actions.ExpectedVersion = update, t.version
-}
-
-// wakeAt makes sure that Advance runs at dueTime, if that is to come.
-func (t *Tracer) wakeAt(dueTime time.Duration) {
-	if dueTime > t.now {
-		t.actions.WakeTime = min(t.actions.WakeTime, dueTime)
-	}
-}
-
-func (t *Tracer) getTransitBound() time.Duration { return t.plan.GetTransitBound().AsDuration() }
-
-// computeMarkingTime returns how long one origin takes for packetCount marks at the plan's rate.
-func (t *Tracer) computeMarkingTime(packetCount uint32) time.Duration {
-	return computeDuration(float64(packetCount), t.plan.GetMarksPerSecond())
-}
-
 func computeDuration(packetCount, packetsPerSecond float64) time.Duration {
 	return time.Duration(min(packetCount/packetsPerSecond*float64(time.Second), float64(Never)))
-}
-
-// computeLatestStart returns the last time at which a whole sample can start and still be proven by the deadline.
-func (t *Tracer) computeLatestStart() time.Duration {
-	sampleTime := min(t.computeMarkingTime(t.plan.GetPacketCap()), t.plan.GetWindow().AsDuration())
-	duration := t.plan.GetDeadline().AsDuration()
-	return t.deadline - min(sampleTime+min(timing.proofTime, duration/4), duration/2)
-}
-
-func (t *Tracer) hasSession(isMatch func(*session) bool) bool {
-	return slices.ContainsFunc(t.sessions, isMatch)
-}
-
-func (t *Tracer) hasOrigin(isMatch func(*origin) bool) bool {
-	return slices.ContainsFunc(t.origins, isMatch)
 }

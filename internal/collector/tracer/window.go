@@ -10,8 +10,8 @@ import (
 // spreadTolerance allows for the rounding of a rate that spreads the cap over the window.
 const spreadTolerance = 1.02
 
-// spread has the rates at which the IDs that outlive a reboot last for the window.
-type spread struct {
+// pacingState has the rates at which the IDs that outlive a reboot last for the window.
+type pacingState struct {
 	// voidCount is the IDs of ended epochs, and freeCount those without a grant, when rates was computed.
 	voidCount, freeCount uint32
 	// rates lacks a direction that needs no lower rate.
@@ -21,7 +21,7 @@ type spread struct {
 // computeRemainingWindow returns the window of a sampler that is created now. A direction has one window, whatever
 // restarts or migrates; the time without an agent does not count, nor that between two switches if nothing has matched.
 // A sampler keeps the longest window that it was ever sent, so an unknown must not lengthen it.
-func (t *Tracer) computeRemainingWindow(o *origin) time.Duration {
+func (t *originTable) computeRemainingWindow(o *origin) time.Duration {
 	window := t.plan.GetWindow().AsDuration()
 	var usedTime time.Duration
 	switch startAges, index := t.state.GetWindowStartAges(), int(o.GetDirection()-pb.Direction_forward); {
@@ -41,7 +41,7 @@ func (t *Tracer) computeRemainingWindow(o *origin) time.Duration {
 }
 
 // isIdleSuccessor reports whether o follows a migration, and the earlier origins have reported that nothing matched.
-func (t *Tracer) isIdleSuccessor(o *origin) bool {
+func (t *originTable) isIdleSuccessor(o *origin) bool {
 	return !o.isReply() && o.index >= len(t.plan.GetOrigins()) && !t.hasOrigin(func(other *origin) bool {
 		return other.hasMatched || (other.index < o.index && !other.isReply() && other.sampler == nil)
 	})
@@ -56,7 +56,7 @@ func (o *origin) getEndOfContact(now time.Duration) time.Duration {
 }
 
 // computeIdleTime returns for how long this driver has seen o watch a flow that has not matched.
-func (t *Tracer) computeIdleTime(o *origin) time.Duration {
+func (t *originTable) computeIdleTime(o *origin) time.Duration {
 	if o.isReply() || o.firstOpenTime == unset || t.hasOrigin(func(other *origin) bool { return other.hasMatched }) {
 		return 0
 	}
@@ -65,18 +65,18 @@ func (t *Tracer) computeIdleTime(o *origin) time.Duration {
 
 // computeDiscoveryTime returns the part of the window of o that its sample gets back: that from the first discovery
 // packet on, as far as the deadline leaves time for it.
-func (t *Tracer) computeDiscoveryTime(o *origin) time.Duration {
+func (t *originTable) computeDiscoveryTime(o *origin) time.Duration {
 	endTime := t.now + t.plan.GetWindow().AsDuration() - o.getWindowUsed()
 	return max(0, min(o.getWindowUsed()-o.discovery.idleTime, t.deadline-timing.proofTime-endTime))
 }
 
-// updateSpread lowers the rate of a trace that is to last for its window, when a reboot has voided IDs and after
+// updatePacing lowers the rate of a trace that is to last for its window, when a reboot has voided IDs and after
 // each later grant.
-func (t *Tracer) updateSpread() {
+func (t *rateModel) updatePacing() {
 	grants, startAges := t.state.GetGrants(), t.state.GetWindowStartAges()
 	voidCount := sumGrants(grants, t.isVoid)
 	freeCount := countFreeIDs(grants, t.plan.GetPacketCap())
-	isCurrent := voidCount == t.spread.voidCount && (voidCount == 0 || freeCount == t.spread.freeCount)
+	isCurrent := voidCount == t.pacing.voidCount && (voidCount == 0 || freeCount == t.pacing.freeCount)
 	if isCurrent || len(startAges) == 0 || t.plan.GetWaitsForLoss() || t.mayRegainIDs() {
 		return
 	}
@@ -87,7 +87,7 @@ func (t *Tracer) updateSpread() {
 			unusedCounts[o.GetDirection()] += max(0, float64(t.countUnused(o))-(t.now-o.session.statusTime).Seconds()*t.estimateRate(o))
 		}
 	}
-	t.spread = spread{voidCount: voidCount, freeCount: freeCount, rates: map[pb.Direction]float64{}}
+	t.pacing = pacingState{voidCount: voidCount, freeCount: freeCount, rates: map[pb.Direction]float64{}}
 	window, planRate := t.plan.GetWindow().AsDuration(), t.plan.GetMarksPerSecond()
 	if float64(len(unusedCounts))*planRate*window.Seconds() > spreadTolerance*float64(t.plan.GetPacketCap()) {
 		return
@@ -98,7 +98,7 @@ func (t *Tracer) updateSpread() {
 		// A direction keeps the IDs that it holds, so the other can get only the free ones.
 		usableCount := min(max(totalCount/float64(len(unusedCounts)), unusedCount), unusedCount+float64(freeCount))
 		if usableCount >= 1 && usableCount < planRate*remainingTime.Seconds() {
-			t.spread.rates[direction] = usableCount / remainingTime.Seconds()
+			t.pacing.rates[direction] = usableCount / remainingTime.Seconds()
 		}
 	}
 }

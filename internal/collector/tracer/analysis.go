@@ -9,8 +9,8 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// review is what the tracer keeps of the latest analysis of the evidence.
-type review struct {
+// analysisCache is what the tracer keeps of the latest analysis of the evidence.
+type analysisCache struct {
 	time time.Duration
 	// change is the largest change of the evidence since.
 	change  evidenceChange
@@ -62,19 +62,22 @@ type pendingPremise struct {
 	isAnswered bool
 }
 
-func (r *review) getUsedCount(grantIndex int, grant *pb.Grant) uint32 {
+// evidenceAnalyzer requests the reports that the premises lack, and analyzes the evidence when they have come.
+type evidenceAnalyzer struct{ *linkWatcher }
+
+func (r *analysisCache) getUsedCount(grantIndex int, grant *pb.Grant) uint32 {
 	if grantIndex < len(r.usedCounts) {
 		return min(r.usedCounts[grantIndex], grant.GetPacketIds().GetCount())
 	}
 	return grant.GetPacketIds().GetCount()
 }
 
-func (r *review) isPending(switchID string) bool {
+func (r *analysisCache) isPending(switchID string) bool {
 	return slices.ContainsFunc(r.pending, func(premise pendingPremise) bool { return premise.switchID == switchID })
 }
 
 // noteReport notes a status or a batch from switchID.
-func (r *review) noteReport(now time.Duration, switchID string) {
+func (r *analysisCache) noteReport(now time.Duration, switchID string) {
 	for index := range r.pending {
 		if premise := &r.pending[index]; premise.switchID == switchID && premise.dueTime <= now {
 			premise.isAnswered = true
@@ -82,7 +85,7 @@ func (r *review) noteReport(now time.Duration, switchID string) {
 	}
 }
 
-func (r *review) addPending(missing *proof.Missing, hasVanished bool) {
+func (r *analysisCache) addPending(missing *proof.Missing, hasVanished bool) {
 	index := slices.IndexFunc(r.pending, func(premise pendingPremise) bool { return premise.switchID == missing.SwitchID })
 	if index < 0 {
 		index, r.pending = len(r.pending), append(r.pending, pendingPremise{switchID: missing.SwitchID, dueTime: unset})
@@ -94,7 +97,7 @@ func (r *review) addPending(missing *proof.Missing, hasVanished bool) {
 }
 
 // summarize returns a Prover with the evidence so far, which shares messages with the tracer.
-func (t *Tracer) summarize() *proof.Prover {
+func (t *traceProgress) summarize() *proof.Prover {
 	summary := &pb.Evidence{
 		Tag: t.plan.GetTag(), PacketCap: t.plan.GetPacketCap(), TransitBound: int64(t.getTransitBound()),
 		Probe: t.plan.GetProbe(), TraceReplies: t.plan.GetTraceReplies(), Grants: t.state.GetGrants(), DriverId: t.config.DriverID,
@@ -116,30 +119,30 @@ func (t *Tracer) summarize() *proof.Prover {
 	return t.log.Summarize(summary)
 }
 
-// updateReview asks for the evidence that the trace needs, and analyzes it if it has changed and no more is about to
+// updateAnalysis asks for the evidence that the trace needs, and analyzes it if it has changed and no more is about to
 // come. It returns the evidence if it did.
-func (t *Tracer) updateReview() (summary *proof.Prover) {
-	if t.requestEvidence(); !t.review.isStale() {
+func (a *evidenceAnalyzer) updateAnalysis() (summary *proof.Prover) {
+	if a.requestEvidence(); !a.analysis.isStale() {
 		return nil
 	}
-	if dueTime := t.computeReviewTime(); t.now < dueTime {
-		t.wakeAt(dueTime)
+	if dueTime := a.computeAnalysisTime(); a.now < dueTime {
+		a.wakeAt(dueTime)
 		return nil
 	}
-	summary = t.summarize()
-	t.analyze(summary)
-	for _, s := range t.sessions {
-		s.needs.fetchTime, s.needs.needsClockSample, s.needs.isAwaited = Never, false, false
+	summary = a.summarize()
+	a.analyze(summary)
+	for _, s := range a.sessions {
+		s.requests.fetchTime, s.requests.needsClockSample, s.requests.isAwaited = Never, false, false
 	}
-	t.requestEvidence()
+	a.requestEvidence()
 	return summary
 }
 
-// analyze replaces the review, and stops marking if the answer is known.
-func (t *Tracer) analyze(summary *proof.Prover) {
+// analyze replaces the analysis, and stops marking if the answer is known.
+func (a *evidenceAnalyzer) analyze(summary *proof.Prover) {
 	analysis := summary.Analyze()
-	t.review = review{time: t.now, needsHints: t.review.needsHints, hintDueTime: unset, probePauseDuration: summary.ProbePauseDuration}
-	r := &t.review
+	a.analysis = analysisCache{time: a.now, needsHints: a.analysis.needsHints, hintDueTime: unset, probePauseDuration: summary.ProbePauseDuration}
+	r := &a.analysis
 	for index, grant := range summary.Evidence.GetGrants() {
 		r.usedCounts = append(r.usedCounts, grant.GetPacketIds().GetCount()-analysis.UnusedCounts[index])
 	}
@@ -150,14 +153,14 @@ func (t *Tracer) analyze(summary *proof.Prover) {
 			r.addPending(&sample.Missing, false)
 		}
 		for index := range sample.Groups {
-			if group := &sample.Groups[index]; t.reviewGroup(analysis, &sample, group) {
+			if group := &sample.Groups[index]; a.analyzeGroup(analysis, &sample, group) {
 				missingCount += minRiseCount * uint64(group.Count)
 			}
 		}
 	}
 	r.hasLinkFailure, r.hasMixedFates = hasLinkFailure(analysis), hasMixedFates(analysis)
-	t.awaitSilentLinks(analysis)
-	t.awaitFingerprints()
+	a.awaitSilentLinks(analysis)
+	a.awaitFingerprints()
 	// The path's counts omit the connections of a wildcard that have no mark, and those of its links and hops do not.
 	var pathCount, sectionCount uint64
 	for _, balance := range summary.Evidence.GetBalances() {
@@ -165,31 +168,31 @@ func (t *Tracer) analyze(summary *proof.Prover) {
 		switch {
 		case balance.GetScope() == pb.CountScope_path_scope:
 			pathCount += count + balance.GetOverdueCount()
-		case balance.GetScope() != pb.CountScope_span_scope && t.isWildcard():
+		case balance.GetScope() != pb.CountScope_span_scope && a.isWildcard():
 			count += balance.GetUnaccountedCount()
 			sectionCount += count
 		default:
 			continue
 		}
-		t.loss.hasCountedLoss[balance.GetDirection()] = t.loss.hasCountedLoss[balance.GetDirection()] || count >= minRiseCount
+		a.loss.hasCountedLoss[balance.GetDirection()] = a.loss.hasCountedLoss[balance.GetDirection()] || count >= minRiseCount
 	}
 	for direction, count := range summary.SharedLossCounts {
 		sectionCount += count
-		t.loss.hasCountedLoss[direction] = t.loss.hasCountedLoss[direction] || count >= minRiseCount
+		a.loss.hasCountedLoss[direction] = a.loss.hasCountedLoss[direction] || count >= minRiseCount
 	}
 	missingCount += max(pathCount, sectionCount)
-	if t.phase == marking {
-		t.noteMissingPackets(missingCount)
-		t.noteBypassedPackets(summary.BypassCounts)
+	if a.phase == marking {
+		a.noteMissingPackets(missingCount)
+		a.noteBypassedPackets(summary.BypassCounts)
 	}
-	if t.phase == marking || t.lacksStopCause() {
-		r.earlyEnd = t.findEarlyEnd(analysis)
+	if a.phase == marking || a.lacksStopCause() {
+		r.earlyEnd = a.findEarlyEnd(analysis)
 	}
 }
 
 // awaitSilentLinks gives a link on which nothing arrives any more silentLinkTimeout to deliver its packets, although its
 // premises hold. A small sample would otherwise end, and name a slow link, sooner than a full one.
-func (t *Tracer) awaitSilentLinks(analysis *proof.Analysis) {
+func (a *evidenceAnalyzer) awaitSilentLinks(analysis *proof.Analysis) {
 	firstTimes := map[string]time.Duration{}
 	var silentIDs []string
 	for _, sample := range analysis.Samples {
@@ -208,24 +211,24 @@ func (t *Tracer) awaitSilentLinks(analysis *proof.Analysis) {
 		}
 	}
 	for _, receiverID := range silentIDs {
-		dueTime := firstTimes[receiverID] + t.getTransitBound() + timing.silentLinkTimeout
-		if s := t.openSession(receiverID); s.state == pb.ArmState_armed && !s.hasWatermark(dueTime) &&
+		dueTime := firstTimes[receiverID] + a.getTransitBound() + timing.silentLinkTimeout
+		if s := a.openSession(receiverID); s.state == pb.ArmState_armed && !s.hasWatermark(dueTime) &&
 			// The premises must not wait for a watermark that may come too late for the verdict.
-			(dueTime < t.computeDueTime()-timing.answerTimeout || !t.review.isPending(receiverID)) {
-			t.review.addPending(&proof.Missing{Result: fact.Result{SwitchID: receiverID, DueTime: int64(dueTime)}}, true)
+			(dueTime < a.computeDueTime()-timing.answerTimeout || !a.analysis.isPending(receiverID)) {
+			a.analysis.addPending(&proof.Missing{Result: fact.Result{SwitchID: receiverID, DueTime: int64(dueTime)}}, true)
 		}
 	}
 }
 
-// reviewGroup adds what group needs to the review, and reports whether its packets have gone missing.
-func (t *Tracer) reviewGroup(analysis *proof.Analysis, sample *proof.Sample, group *proof.Group) (isMissing bool) {
-	r, isMarkLost := &t.review, group.Missing.GetReason() == pb.InconclusiveReason_mark_lost
+// analyzeGroup adds what group needs to the analysis, and reports whether its packets have gone missing.
+func (a *evidenceAnalyzer) analyzeGroup(analysis *proof.Analysis, sample *proof.Sample, group *proof.Group) (isMissing bool) {
+	r, isMarkLost := &a.analysis, group.Missing.GetReason() == pb.InconclusiveReason_mark_lost
 	isMissing = group.HasVanished() || isMarkLost
 	r.hasEndedPacket = r.hasEndedPacket || isMissing || group.State == pb.Fate_delivered
 	r.hasProvenLoss = r.hasProvenLoss || group.State == pb.Fate_lost
 	r.hasStrippedMarks = r.hasStrippedMarks || group.Missing.HasCause(fact.MarksStripped)
 	if isMissing {
-		t.noteLossSign(t.now)
+		a.noteLossSign(a.now)
 	}
 	if group.HasVanished() && group.IsOnLink() && !slices.Contains(r.lossyReceiverIDs, group.Site.SwitchID) {
 		r.lossyReceiverIDs = append(r.lossyReceiverIDs, group.Site.SwitchID)
@@ -234,18 +237,18 @@ func (t *Tracer) reviewGroup(analysis *proof.Analysis, sample *proof.Sample, gro
 		}
 	}
 	r.hasMissingPacket = r.hasMissingPacket || isMissing || (group.State == pb.Fate_unproven && group.Steps != nil &&
-		time.Duration(analysis.GetInterval(group.Steps[0]).Start.Earliest()) < t.loss.roundTime-t.getTransitBound())
+		time.Duration(analysis.GetInterval(group.Steps[0]).Start.Earliest()) < a.loss.roundTime-a.getTransitBound())
 	// Records that are still at the hops may show replaced packets to be lost.
 	if group.State != pb.Fate_unproven && !analysis.IsReplaced(group) {
 		return isMissing
 	}
 	if group.IsOnLink() && !isMarkLost {
-		r.hintDueTime = max(r.hintDueTime, time.Duration(analysis.GetInterval(group.Steps[len(group.Steps)-1]).End.Latest())+t.getTransitBound())
+		r.hintDueTime = max(r.hintDueTime, time.Duration(analysis.GetInterval(group.Steps[len(group.Steps)-1]).End.Latest())+a.getTransitBound())
 	}
 	switch {
 	case group.IsPending():
 		r.addPending(&group.Missing, group.HasVanished())
-		t.awaitEchoes(analysis, group)
+		a.awaitEchoes(analysis, group)
 		r.needsHints = r.needsHints || group.HasVanished() || group.Missing.HasCause(fact.Unreachable)
 	case group.IsUnverified() && slices.ContainsFunc(sample.Groups, func(other proof.Group) bool {
 		return other.Site == group.Site && (other.State == pb.Fate_lost || other.AwaitsOtherReceivers())

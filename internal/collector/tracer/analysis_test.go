@@ -10,8 +10,8 @@ import (
 // The times are virtual. Without batching, each reading of the link and each report of a standby causes an analysis.
 func TestReportsOfALossyLinkAreAnalyzedTogether(t *testing.T) {
 	for name, test := range map[string]struct {
-		lossShare      float64
-		maxReviewCount int
+		lossShare        float64
+		maxAnalysisCount int
 	}{"dead link": {1, 9}, "lossy link": {0.3, 10}, "slightly lossy link": {0.03, 15}} {
 		t.Run(name, func(t *testing.T) {
 			n, random := newNetwork(t, true), rand.New(rand.NewPCG(1, 2))
@@ -22,8 +22,8 @@ func TestReportsOfALossyLinkAreAnalyzedTogether(t *testing.T) {
 			n.plan.HintSwitchIds, n.plan.FailoverGroups = append(n.plan.HintSwitchIds, group.SwitchIds...), []*pb.FailoverGroup{group}
 			n.switches[2].dropsPacket = func() bool { return random.Float64() < test.lossShare }
 			n.run()
-			if actual := describe(n.verdict); actual != "dropped before_hop s3" || len(n.reviewTimes) > test.maxReviewCount {
-				t.Errorf("verdict = %q after %d analyses at %v, expected the link to s3 after at most %d", actual, len(n.reviewTimes), n.reviewTimes, test.maxReviewCount)
+			if actual := describe(n.verdict); actual != "dropped before_hop s3" || len(n.analysisTimes) > test.maxAnalysisCount {
+				t.Errorf("verdict = %q after %d analyses at %v, expected the link to s3 after at most %d", actual, len(n.analysisTimes), n.analysisTimes, test.maxAnalysisCount)
 			}
 		})
 	}

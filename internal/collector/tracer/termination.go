@@ -14,8 +14,8 @@ import (
 // dueDelayDivisor shortens the result of computeVerdictDelay for a verdict that is due, to less than timing.commitMargin.
 const dueDelayDivisor = 7
 
-// ending is how far the trace has come toward its verdict.
-type ending struct {
+// terminationState is how far the trace has come toward its verdict.
+type terminationState struct {
 	// dueTime is when the verdict is written at the latest.
 	dueTime time.Duration
 	// stopCause is why the collector ended marking at stopTime.
@@ -33,8 +33,8 @@ type ending struct {
 }
 
 // stopMarking keeps the first cause, unless cause is a request.
-func (t *Tracer) stopMarking(cause pb.EndCause) {
-	e := &t.ending
+func (t *traceProgress) stopMarking(cause pb.EndCause) {
+	e := &t.termination
 	if e.stopTime == unset || (cause == t.state.GetRequestedEnd() && cause != e.stopCause) {
 		e.stopCause, e.stopTime = cause, t.now
 	}
@@ -46,9 +46,9 @@ func (t *Tracer) stopMarking(cause pb.EndCause) {
 
 // proposeStop stores cause, which stops marking when it is adopted: the next owner could not tell why the samplers stopped.
 // A store that does not answer does not prolong the marking.
-func (t *Tracer) proposeStop(cause pb.EndCause) {
+func (t *traceProgress) proposeStop(cause pb.EndCause) {
 	switch {
-	case t.ending.stopTime != unset:
+	case t.termination.stopTime != unset:
 	case !t.isWriting():
 		state := proto.CloneOf(t.state)
 		state.StopCause = cause
@@ -66,7 +66,7 @@ func (t *Tracer) stopOrigins() {
 		t.stopMarking(t.state.GetRequestedEnd())
 	case t.state.GetStopCause() != pb.EndCause_end_cause_unspecified:
 		t.stopMarking(t.state.GetStopCause())
-	case t.ending.stopTime != unset || (t.now >= stopTime && t.phase == marking):
+	case t.termination.stopTime != unset || (t.now >= stopTime && t.phase == marking):
 		t.stopMarking(pb.EndCause_deadline_reached)
 	}
 	hasForwardEnded := !t.isLookingForNIC() && !t.hasOrigin(func(o *origin) bool { return !o.isReply() && !t.hasEnded(o) })
@@ -75,24 +75,19 @@ func (t *Tracer) stopOrigins() {
 		isOutrun := o.isReply() && hasForwardEnded && o.isOpen() &&
 			(t.isSlow(o) || t.hasRunOutOfRequests(o) || t.now >= o.session.statusTime+2*t.computeMarkingTime(t.countUnused(o))+timing.unsettledPollInterval)
 		if o.GetIsPredicted() && hasForwardEnded {
-			t.wakeAt(t.computeLastReplyTime())
-			isOutrun = (isOutrun || o.isUnusedPrediction()) && (t.now >= t.computeLastReplyTime() || !t.isSlow(o) && o.hasMatched)
+			t.wakeAt(t.replies.computeLastReplyTime())
+			isOutrun = (isOutrun || o.isUnusedPrediction()) && (t.now >= t.replies.computeLastReplyTime() || !t.isSlow(o) && o.hasMatched)
 		}
-		if !o.isClosed && (o.session.isDown || isOutrun || t.isWithdrawn(o) || (!o.isOpen() && t.isHopeless(o))) {
+		if !o.isClosed && (o.session.isDown || isOutrun || t.isWithdrawn(o) || (!o.isOpen() && t.hasOpenTimedOut(o))) {
 			o.isStopping = true
 		}
 	}
 }
 
-// computeLatestStop returns when marking stops so that its packets can be proven by the deadline.
-func (t *Tracer) computeLatestStop() time.Duration {
-	return t.deadline - min(timing.stopMargin+proof.LateArrivalMargin+t.getTransitBound(), t.plan.GetDeadline().AsDuration()/4)
-}
-
 // updatePhase moves between marking and proving.
 func (t *Tracer) updatePhase() {
-	e := &t.ending
-	if t.isFollowingOrigins() || t.hasOrigin(func(o *origin) bool { return !t.hasEnded(o) }) {
+	e := &t.termination
+	if t.earlyEnds.isFollowingOrigins() || t.hasOrigin(func(o *origin) bool { return !t.hasEnded(o) }) {
 		t.phase, e.closeTime = marking, unset
 		return
 	}
@@ -100,15 +95,15 @@ func (t *Tracer) updatePhase() {
 		return
 	}
 	t.phase, e.closeTime = proving, t.now
-	t.review.noteChange(moderateChange)
+	t.analysis.noteChange(moderateChange)
 	first := t.origins[0]
 	e.lastPacketReports = !t.compact.isUsed && !first.isWildcard && first.closeState == pb.SamplerState_sampler_cap_reached &&
 		t.loss.hasDelivery && t.loss.signTime == unset && !t.hasOrigin(func(o *origin) bool { return o != first && o.hasMatched })
 }
 
 // computeDueTime returns when the verdict is written with whatever evidence there is.
-func (t *Tracer) computeDueTime() time.Duration {
-	e, delay := &t.ending, t.computeVerdictDelay()/dueDelayDivisor
+func (t *traceProgress) computeDueTime() time.Duration {
+	e, delay := &t.termination, t.computeVerdictDelay()/dueDelayDivisor
 	switch {
 	case t.state.GetRequestedEnd() == pb.EndCause_end_cause_unspecified || e.stopTime == unset:
 		return e.dueTime + delay
@@ -122,24 +117,24 @@ func (t *Tracer) computeDueTime() time.Duration {
 // evidence if this Advance has analyzed it.
 func (t *Tracer) conclude(summary *proof.Prover) bool {
 	t.updateDrainTime()
-	if t.now >= t.computeDueTime() && t.review.isStale() && !t.isWriting() {
+	if t.now >= t.computeDueTime() && t.analysis.isStale() && !t.isWriting() {
 		// The newest evidence may put the due time off.
 		summary = t.summarize()
-		t.analyze(summary)
+		t.analyzer.analyze(summary)
 	}
 	t.lookUpOwners()
-	isSettled, cause := !t.awaitsReplyCounters() && t.isSettled(), t.ending.stopCause
-	t.wakeAt(t.ending.closeTime + timing.pathTimeout)
-	if !t.ending.isSettled {
-		t.ending.settleTime = t.now
+	isSettled, cause := !t.replies.awaitsReplyCounters() && t.isSettled(), t.termination.stopCause
+	t.wakeAt(t.termination.closeTime + timing.pathTimeout)
+	if !t.termination.isSettled {
+		t.termination.settleTime = t.now
 	}
-	t.ending.isSettled = isSettled
+	t.termination.isSettled = isSettled
 	writeTime := t.computeDueTime()
 	if isSettled {
-		writeTime = min(writeTime, t.ending.settleTime+t.computeVerdictDelay())
+		writeTime = min(writeTime, t.termination.settleTime+t.computeVerdictDelay())
 	} else if t.ownerLookup.isPending {
 		// The record that raised the question may also have made the verdict of a cancelled trace overdue.
-		writeTime = max(writeTime, min(max(writeTime, t.ending.dueTime), t.ownerLookup.startTime)+ownerLookupTimeout)
+		writeTime = max(writeTime, min(max(writeTime, t.termination.dueTime), t.ownerLookup.startTime)+ownerLookupTimeout)
 	}
 	switch t.wakeAt(writeTime); {
 	case t.now < writeTime:
@@ -148,13 +143,13 @@ func (t *Tracer) conclude(summary *proof.Prover) bool {
 		return true
 	case !isSettled && t.state.GetRequestedEnd() == pb.EndCause_end_cause_unspecified:
 		cause = pb.EndCause_deadline_reached
-	case t.hasWithdrawnLoss():
-		if cause = t.resumeMarking(); cause == pb.EndCause_end_cause_unspecified {
+	case t.earlyEnds.hasWithdrawnLoss():
+		if cause = t.earlyEnds.resumeMarking(); cause == pb.EndCause_end_cause_unspecified {
 			return true
 		}
-	case cause == pb.EndCause_end_cause_unspecified && t.lacksStopCause() && t.review.earlyEnd.cause != pb.EndCause_end_cause_unspecified:
-		cause = t.review.earlyEnd.cause
-	case cause == pb.EndCause_end_cause_unspecified && t.hasSession(t.isPendingAndDown):
+	case cause == pb.EndCause_end_cause_unspecified && t.lacksStopCause() && t.analysis.earlyEnd.cause != pb.EndCause_end_cause_unspecified:
+		cause = t.analysis.earlyEnd.cause
+	case cause == pb.EndCause_end_cause_unspecified && t.hasSession(t.analyzer.isPendingAndDown):
 		cause = pb.EndCause_path_unobservable
 	case cause == pb.EndCause_end_cause_unspecified:
 		cause = pb.EndCause_sample_complete
@@ -174,18 +169,18 @@ func (t *Tracer) conclude(summary *proof.Prover) bool {
 
 // lacksStopCause reports whether an earlier owner has stopped every forward sampler that marked, and stored no cause. An owner
 // does not wait for the store to accept the cause of an early end, so the next one derives it from the evidence again.
-func (t *Tracer) lacksStopCause() bool {
+func (t *traceProgress) lacksStopCause() bool {
 	isForwardMarker := func(o *origin) bool { return !o.isReply() && o.hasMatched && !t.isWithdrawn(o) }
-	return t.ending.stopTime == unset && t.hasOrigin(isForwardMarker) && !t.hasOrigin(func(o *origin) bool {
+	return t.termination.stopTime == unset && t.hasOrigin(isForwardMarker) && !t.hasOrigin(func(o *origin) bool {
 		return isForwardMarker(o) && (o.isStopping || o.closeState != pb.SamplerState_sampler_stopped)
 	})
 }
 
 func (t *Tracer) updateDrainTime() {
-	if t.phase != proving || !t.review.needsSighting || t.hasSession(func(s *session) bool { return !t.isDrained(s) && !t.isGivenUp(s) }) {
-		t.ending.drainTime = unset
-	} else if t.ending.drainTime == unset {
-		t.ending.drainTime = t.now
+	if t.phase != proving || !t.analysis.needsSighting || t.hasSession(func(s *session) bool { return !t.analyzer.isDrained(s) && !t.isGivenUp(s) }) {
+		t.termination.drainTime = unset
+	} else if t.termination.drainTime == unset {
+		t.termination.drainTime = t.now
 	}
 }
 
@@ -196,8 +191,8 @@ func (t *Tracer) isGivenUp(s *session) bool {
 
 // isSettled reports whether marking has ended and waiting cannot improve the verdict.
 func (t *Tracer) isSettled() bool {
-	r, e := &t.review, &t.ending
-	if t.phase != proving || r.isStale() || t.ownerLookup.isPending || t.hasSession(t.awaitsDeliveries) || slices.ContainsFunc(r.pending, func(premise pendingPremise) bool {
+	r, e := &t.analysis, &t.termination
+	if t.phase != proving || r.isStale() || t.ownerLookup.isPending || t.hasSession(t.analyzer.awaitsDeliveries) || slices.ContainsFunc(r.pending, func(premise pendingPremise) bool {
 		s := t.findSession(premise.switchID)
 		return s == nil || !s.isDown
 	}) {
@@ -211,6 +206,6 @@ func (t *Tracer) isSettled() bool {
 		return false
 	}
 	return t.now >= e.closeTime+timing.pathTimeout || !t.hasSession(func(s *session) bool {
-		return t.lacksLastRecords(s) || (s.state == pb.ArmState_armed && t.awaitsRecovery(s))
+		return t.analyzer.lacksLastRecords(s) || (s.state == pb.ArmState_armed && t.awaitsRecovery(s))
 	})
 }
