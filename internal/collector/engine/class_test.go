@@ -63,3 +63,21 @@ func TestInteractiveTraceIsAdvancedAndSentBeforeAFlood(t *testing.T) {
 		t.Errorf("the first iteration sent %d requests, expected that of the interactive trace first and few others", len(agent.statuses))
 	}
 }
+
+func TestBatchLimitFallsAndRecoversWithinSeconds(t *testing.T) {
+	var q startQueue
+	q.initialize()
+	q.waitingCount.Store(1)
+	endPeriods := func(count int, hasCaughtUp bool) {
+		for range count {
+			q.hasCaughtUp = hasCaughtUp
+			q.endPeriod(0, q.batchLimit.count)
+		}
+	}
+	if endPeriods(7, false); q.batchLimit.count > minIdleLimit/8 {
+		t.Errorf("limit = %d after 14 s of congestion, expected at most %d", q.batchLimit.count, minIdleLimit/8)
+	}
+	if endPeriods(9, true); q.batchLimit.count < minIdleLimit {
+		t.Errorf("limit = %d after 18 s without congestion, expected at least %d", q.batchLimit.count, minIdleLimit)
+	}
+}

@@ -74,7 +74,7 @@ func New(config Config) *Engine {
 	e := &Engine{config: config, traces: map[mark.Tag]*assignedTrace{}, links: map[string]*link{}}
 	e.metrics = newMetrics(config.Registerer, &e.runningCount, &e.startQueue.waitingCount, &e.budgets.waitCount)
 	e.budgets.switches = map[string]*switchBudget{}
-	e.startQueue.limit = minIdleLimit
+	e.startQueue.initialize()
 	e.admission.budget = cmp.Or(config.RecordBudget, defaultRecordBudget)
 	e.reachability, e.redials = newReachability(e), newRedialQueue(e)
 	e.controllers.switchTime = never

@@ -78,19 +78,21 @@ func TestQueuedTraceStartsWhenCancelledOrDue(t *testing.T) {
 }
 
 func TestLastingNetworkDelayIsNoCongestion(t *testing.T) {
-	q := startQueue{limit: 1000}
+	var q startQueue
+	q.initialize()
+	q.interactiveLimit.count, q.interactiveLimit.step = 1000, minLimitStep
 	q.waitingCount.Store(1)
 	endPeriods := func(count int, roundTrip time.Duration) {
 		for range count {
 			q.hasCaughtUp = true
-			q.endPeriod(roundTrip, q.limit)
+			q.endPeriod(roundTrip, q.interactiveLimit.count)
 		}
 	}
 	endPeriods(1, 10*time.Millisecond)
-	if endPeriods(baselinePeriodCount-1, time.Second); q.limit >= 500 {
-		t.Errorf("limit = %d after a rise of the round trip, expected less than 500", q.limit)
+	if endPeriods(baselinePeriodCount-1, time.Second); q.interactiveLimit.count >= 500 {
+		t.Errorf("limit = %d after a rise of the round trip, expected less than 500", q.interactiveLimit.count)
 	}
-	if endPeriods(2*baselinePeriodCount, time.Second); q.limit <= 1000 {
-		t.Errorf("limit = %d after a lasting delay, expected more than 1000", q.limit)
+	if endPeriods(2*baselinePeriodCount, time.Second); q.interactiveLimit.count <= 1000 {
+		t.Errorf("limit = %d after a lasting delay, expected more than 1000", q.interactiveLimit.count)
 	}
 }

@@ -16,22 +16,16 @@ const (
 	// baselinePeriodCount by maxQueueingDelay. A delay that lasts for all of those is the network's own.
 	maxQueueingDelay    = 300 * time.Millisecond
 	baselinePeriodCount = 30
-	// From minCongestedCount congested periods in a row, each lowers the limit by one in limitDivisor running traces, down to
-	// minRunningLimit. Each other period in which traces wait raises it as much, or doubles it if there has been no congestion
-	// since the queue was empty. With an empty queue it is twice the running traces, and at least minIdleLimit, so that a
-	// collector that starts or takes over finds its capacity before it has started a whole backlog.
+	// From minCongestedCount congested periods in a row, each lowers the limits. Each other period in which traces wait raises them.
 	minCongestedCount = 2
-	limitDivisor      = 20
-	minRunningLimit   = 64
-	minIdleLimit      = 2048
 	// A trace starts at the latest when its window and startMargin remain until its deadline.
 	startMargin = time.Minute
 )
 
 // startQueue holds new traces back while the collector or its switches are overloaded.
 type startQueue struct {
-	// limit is the number of running traces from which new ones wait. Batch traces do not count against interactive ones.
-	limit int
+	// interactiveLimit applies to the running interactive traces, and batchLimit to all that run.
+	interactiveLimit, batchLimit runningLimit
 	// waiting is in the order of assignment within each class. An entry is outdated unless its isQueued is set.
 	waiting      classqueue.Queue[assignedTrace]
 	waitingCount atomic.Int64
@@ -40,13 +34,17 @@ type startQueue struct {
 
 	recentRoundTrips []time.Duration
 	congestedCount   int
-	// hasFoundCapacity is set from a congestion until the queue is empty.
-	hasFoundCapacity bool
 	// hasCaughtUp is set if an iteration of this period has left no work.
 	hasCaughtUp bool
 }
 
-// endPeriod adjusts the limit. roundTrip is the fleet's, or 0 if too few switches have answered.
+func (q *startQueue) initialize() {
+	q.interactiveLimit.maxStep, q.batchLimit.maxStep = minLimitStep, maxBatchLimitStep
+	q.interactiveLimit.reset(0)
+	q.batchLimit.reset(0)
+}
+
+// endPeriod adjusts the limits. roundTrip is the fleet's, or 0 if too few switches have answered.
 func (q *startQueue) endPeriod(roundTrip time.Duration, runningCount int) {
 	isCongested := !q.hasCaughtUp
 	if roundTrip > 0 {
@@ -54,18 +52,19 @@ func (q *startQueue) endPeriod(roundTrip time.Duration, runningCount int) {
 		isCongested = isCongested || roundTrip > slices.Min(q.recentRoundTrips)+maxQueueingDelay
 	}
 	q.hasCaughtUp = false
-	switch {
-	case isCongested:
-		q.congestedCount++
-		if q.congestedCount >= minCongestedCount {
-			q.limit, q.hasFoundCapacity = max(minRunningLimit, min(q.limit, runningCount-runningCount/limitDivisor)), true
+	if q.congestedCount++; !isCongested {
+		q.congestedCount = 0
+	}
+	for _, limit := range []*runningLimit{&q.interactiveLimit, &q.batchLimit} {
+		switch {
+		case q.congestedCount >= minCongestedCount:
+			limit.lower(runningCount)
+		case isCongested:
+		case q.waitingCount.Load() == 0:
+			limit.reset(runningCount)
+		default:
+			limit.raise()
 		}
-	case q.waitingCount.Load() == 0:
-		q.congestedCount, q.limit, q.hasFoundCapacity = 0, max(minIdleLimit, 2*runningCount), false
-	case q.hasFoundCapacity:
-		q.congestedCount, q.limit = 0, q.limit+q.limit/limitDivisor
-	default:
-		q.congestedCount, q.limit = 0, max(q.limit, 2*runningCount)
 	}
 }
 
@@ -83,9 +82,9 @@ func (e *Engine) MeasureQueue() (queuedCount int, age time.Duration) {
 // hasRoomFor reports whether the limit allows trace to start.
 func (e *Engine) hasRoomFor(trace *assignedTrace) bool {
 	if trace.plan.GetIsBatch() {
-		return e.CountRunningTraces() < e.startQueue.limit
+		return e.CountRunningTraces() < e.startQueue.batchLimit.count
 	}
-	return e.interactiveCount < e.startQueue.limit
+	return e.interactiveCount < e.startQueue.interactiveLimit.count
 }
 
 // startTrace starts the driver of trace, which has none, or queues it.
