@@ -22,8 +22,11 @@ const (
 	maxBatchBytes = 512 << 10
 	// batchInterval is the time between the batches of one process, and so the most that it adds to an acknowledgement.
 	// See journal/trace-log.md.
-	batchInterval   = 25 * time.Millisecond
+	batchInterval = 25 * time.Millisecond
+	// After burstPause without a batch, the next batchBurstCount start at once. The others start at a tick, where all
+	// controllers share one proposal.
 	batchBurstCount = 3
+	burstPause      = 250 * time.Millisecond
 	// maxPartialBatchCount is the most batches in flight when another that is not full starts.
 	maxPartialBatchCount = 2
 	// No batch starts while those in flight have maxInFlightBytes. More would only queue in etcd, ahead of every other
@@ -100,8 +103,11 @@ type batcher struct {
 	mutex                                     sync.Mutex // Guards the fields below.
 	queues                                    [priorityCount][]*write
 	queuedBytes, inFlightCount, inFlightBytes int
-	// nextStartTime is when the next batch that is not full may start.
-	nextStartTime time.Time
+	// The latest batch started at lastStartTime, and was number busyCount since a pause of burstPause.
+	lastStartTime time.Time
+	busyCount     int
+	// tickTime is the tick for which a due write waits, or zero.
+	tickTime time.Time
 }
 
 // submit queues request and returns at once. It retries until ctx ends.
@@ -193,15 +199,19 @@ func (b *batcher) takeDueBatch(now time.Time) (batch []*write, byteCount int, de
 			delay = min(delay, queue[0].dueTime.Sub(now))
 		}
 	}
-	if delay = max(delay, b.nextStartTime.Sub(now)); !isFull && delay > 0 {
+	if now.Sub(b.lastStartTime) >= burstPause {
+		b.busyCount = 0
+	}
+	if delay <= 0 && b.busyCount >= batchBurstCount && b.tickTime.IsZero() {
+		b.tickTime = kv.AlignTime(now.Add(delay), batchInterval).Add(batchInterval) // The first tick after it became due.
+	}
+	if delay = max(delay, b.tickTime.Sub(now)); !isFull && delay > 0 {
 		return nil, 0, delay
 	}
+	b.tickTime = time.Time{}
 	if batch, byteCount = b.takeBatchLocked(); len(batch) > 0 {
 		b.inFlightCount, b.inFlightBytes = b.inFlightCount+1, b.inFlightBytes+byteCount
-		// nextStartTime may lag now by some intervals, which lets a short run of writes after a pause go at once.
-		tickTime := kv.AlignTime(now, batchInterval)
-		lag := min(max(tickTime.Sub(b.nextStartTime), 0), (batchBurstCount-1)*batchInterval).Round(batchInterval)
-		b.nextStartTime = tickTime.Add(batchInterval - lag)
+		b.lastStartTime, b.busyCount = now, b.busyCount+1
 	}
 	return batch, byteCount, idleDelay
 }

@@ -30,3 +30,25 @@ func TestLargeBackgroundWritesHoldUpNoOtherWrite(t *testing.T) {
 		t.Errorf("the writes in flight are %v, expected %v", sent, expected)
 	}
 }
+
+func TestOnlyABurstAfterAPauseStartsBetweenTicks(t *testing.T) {
+	b := &batcher{changed: make(chan struct{}, 1)}
+	origin := time.Unix(1000, 0)
+	var startTimes []int64
+	for _, dueMilliseconds := range []time.Duration{1, 2, 3, 4, 90, 160, 410} {
+		now := origin.Add(dueMilliseconds * time.Millisecond)
+		b.enqueue(&write{ctx: t.Context(), encoded: []byte{0}, dueTime: now})
+		for batch, _, delay := b.takeDueBatch(now); len(batch) == 0; batch, _, delay = b.takeDueBatch(now) {
+			now = now.Add(delay)
+		}
+		b.inFlightCount, startTimes = 0, append(startTimes, now.Sub(origin).Milliseconds())
+	}
+	now := origin.Add(time.Second)
+	b.enqueue(&write{ctx: t.Context(), encoded: []byte{0}, dueTime: now})
+	if batch, _, _ := b.takeDueBatch(now); len(batch) != 1 {
+		t.Errorf("the batch after a pause has %d writes, expected 1", len(batch))
+	}
+	if expected := []int64{1, 2, 3, 25, 100, 175, 425}; !slices.Equal(startTimes, expected) {
+		t.Errorf("the batches start at %v ms, expected %v", startTimes, expected)
+	}
+}
