@@ -1,6 +1,7 @@
 package eventlog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -165,10 +166,11 @@ func matchEvents(hop *ledger.Hop, logRules []ledger.Rule, epoch *ledger.Epoch, e
 			unmatched[key] = append(unmatched[key], index)
 		}
 	}
-	// Of the copies and fragments of a packet, those that met a log rule take the records first.
+	// Of the copies and fragments of a packet, those that met a log rule and have no record in an earlier epoch take the records first.
 	for _, indexes := range unmatched {
 		slices.SortStableFunc(indexes, func(left, right int) int {
-			return countLiveRules(logRules, hop.Events[right].Time) - countLiveRules(logRules, hop.Events[left].Time)
+			return cmp.Or(cmp.Compare(min(eventEpochs[left], 1), min(eventEpochs[right], 1)),
+				countLiveRules(logRules, hop.Events[right].Time)-countLiveRules(logRules, hop.Events[left].Time))
 		})
 	}
 	recordTimes, inventedCount := listLatestRecordTimes(epoch), 0

@@ -37,10 +37,10 @@ type claim struct {
 
 // claimState is the claims at one epoch.
 type claimState struct {
-	// isSupported is HopStatus.has_compact_marks.
-	isSupported bool
-	requested   []claim
-	statuses    map[uint64]*pb.ClaimStatus
+	// isSupported is HopStatus.has_compact_marks. hasStatus is false for an epoch that had ended before this collector saw it.
+	isSupported, hasStatus bool
+	requested              []claim
+	statuses               map[uint64]*pb.ClaimStatus
 	// recordCount is the highest of statuses.
 	recordCount uint32
 	// revision rises with each change of requested.
@@ -50,7 +50,7 @@ type claimState struct {
 // addClaimStatuses reports whether status has confirmed anything new. Each pb.ClaimStatus stays true, so their order does not matter.
 func (e *Epoch) addClaimStatuses(status *pb.HopStatus) (hasChanged bool) {
 	c := &e.claims
-	c.isSupported = status.GetHasCompactMarks()
+	c.isSupported, c.hasStatus = status.GetHasCompactMarks(), true
 	for _, confirmed := range status.GetClaims() {
 		if known := c.statuses[confirmed.GetClaimId()]; known != nil && known.GetSince() <= confirmed.GetSince() {
 			continue
@@ -239,7 +239,7 @@ func (s *summarizer) checkClaim(hop *pb.HopEvidence, departure *CompactDeparture
 		case !epoch.facts.GetConfirmed() || epoch.clock.Latest(epoch.facts.GetArmedSince()) > departure.StartTime:
 			// The epoch was not armed for departure, which the proof checks by itself.
 		case isCovered && status.GetRecordCount() <= epoch.Watermark().GetRecordCount():
-		case !c.isSupported:
+		case c.hasStatus && !c.isSupported:
 			return pb.MarkCheck_compact_mark_unread
 		case isCurrent && (isCovered || !c.isConfirmed(message)):
 			check = pb.MarkCheck_claim_awaited
