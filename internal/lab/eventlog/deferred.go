@@ -19,8 +19,9 @@ import (
 // unknownGapTime dates a gap that stands for no known event. It precedes every packet.
 const unknownGapTime ledger.Time = 1
 
-// maxHookDuration is the longest time between the record of an arrival and its event. Equal packets of other traces are further away.
-const maxHookDuration = time.Second
+// joinTolerances are the times between the record of an arrival and its event, in the order in which they are tried. The second
+// allows for a thread that was held up. Trying it last keeps an equal packet of another trace from taking the event.
+var joinTolerances = [...]time.Duration{100 * time.Microsecond, time.Second}
 
 // deferredHop is what the join needs beyond a ledger.Hop.
 type deferredHop struct {
@@ -99,16 +100,25 @@ func (b *Builder) addCompactRecords(hop *ledger.Hop, sent *TracerEvent) {
 	}
 }
 
-// findArrival returns the arrival that is nearest to arrive and not in taken, and adds it there.
-func (d *deferredHop) findArrival(arrive visitRecord, taken map[*compactArrival]bool) (nearest *compactArrival) {
-	arrivals, minDistance := d.arrivals[arrive.fingerprint], maxHookDuration
-	for index := range arrivals {
-		if distance := (arrivals[index].time - arrive.time).Abs(); distance < minDistance && !taken[&arrivals[index]] {
-			nearest, minDistance = &arrivals[index], distance
+// matchArrivals returns the arrival of each arrive record of a compact visit in epoch that has one, by sequence number.
+func (d *deferredHop) matchArrivals(epoch *ledger.Epoch) map[int]*compactArrival {
+	matched, taken := map[int]*compactArrival{}, map[*compactArrival]bool{}
+	for _, tolerance := range joinTolerances {
+		for sequence, record := range epoch.Records {
+			if matched[sequence] != nil || !record.PacketID.IsVisitNumber() || pb.EventKind(record.Kind) != pb.EventKind_arrive {
+				continue
+			}
+			arrive := d.visitRecords[recordPosition{epoch.Epoch, uint32(sequence)}]
+			arrivals, minDistance := d.arrivals[arrive.fingerprint], tolerance
+			for index := range arrivals {
+				if distance := (arrivals[index].time - arrive.time).Abs(); distance < minDistance && !taken[&arrivals[index]] {
+					matched[sequence], minDistance = &arrivals[index], distance
+				}
+			}
+			taken[matched[sequence]] = true
 		}
 	}
-	taken[nearest] = true
-	return nearest
+	return matched
 }
 
 // joinRecords returns a copy of hop in which each deferred event with a record has its epoch, each record of a compact
@@ -137,17 +147,14 @@ func (d *deferredHop) joinRecords(hop *ledger.Hop, standingRules []ledger.Rule) 
 // identifyRecords returns the records of epoch without visit numbers.
 func (d *deferredHop) identifyRecords(epoch *ledger.Epoch) ledger.Records {
 	records := slices.Clone(epoch.Records)
-	visitsByNumber, taken := map[mark.PacketID]packetVisit{}, map[*compactArrival]bool{}
+	visitsByNumber, arrivals := map[mark.PacketID]packetVisit{}, d.matchArrivals(epoch)
 	for sequence := range records {
 		record := &records[sequence]
 		if !record.PacketID.IsVisitNumber() {
 			continue
 		}
-		if pb.EventKind(record.Kind) == pb.EventKind_arrive {
-			delete(visitsByNumber, record.PacketID)
-			if arrival := d.findArrival(d.visitRecords[recordPosition{epoch.Epoch, uint32(sequence)}], taken); arrival != nil {
-				visitsByNumber[record.PacketID] = arrival.packetVisit
-			}
+		if arrival := arrivals[sequence]; arrival != nil {
+			visitsByNumber[record.PacketID] = arrival.packetVisit
 		}
 		visit, isOwn := visitsByNumber[record.PacketID]
 		if record.PacketID, record.HopIndex = visit.packetID, visit.hopIndex; !isOwn {

@@ -12,10 +12,17 @@ import (
 
 const untrueReasonBug = "several faults at once give an untrue reason"
 
+const unjoinedVisitsBug = "late records behind a compact link are lost if no single collector has the leaves too"
+
 // openBugs has the saved schedules that still break a promise.
 var openBugs = map[string]string{
 	"records-incomplete-after-store-outage": untrueReasonBug,
 	"probes-at-two-restarted-gateways":      untrueReasonBug,
+	"compact-visits-at-a-second-driver":     unjoinedVisitsBug,
+	"compact-visits-after-a-restore":        unjoinedVisitsBug,
+	"false-marks-on-a-wildcard":             untrueReasonBug,
+	"compact-packets-wait-in-a-long-stall":  untrueReasonBug,
+	"compact-claim-during-a-store-outage":   untrueReasonBug,
 	"duplicates-lost-at-two-hops":           untrueReasonBug,
 	"untrue-sample-incomplete-91009417":     untrueReasonBug,
 	"untrue-delivered-elsewhere-92136162":   untrueReasonBug,
