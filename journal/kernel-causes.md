@@ -11,6 +11,7 @@ filter advised checking port security, and a bad checksum was "malformed".
 | A frame for another Ethernet address | Always a gap; a drop where nothing else can have received the frame | The second: the interface has no master, and is neither a bridge nor promiscuous. |
 | A packet for the host itself | A drop; a drop only if no socket takes it | The second. A socket may be the destination or a proxy, and naming that host would blame a healthy hop. |
 | An unknown tunnel source | Trust any arrival's sender; accept the sender's own record for this reason only | The second. The receiver cannot name the hop before it, so that hop must have logged the packet as sent to the receiver. A packet with the compact mark from such an address is still a gap. |
+| The rule, on a host that uses the agent's bits of `skb->mark` | Other bits; trace the whole flow; `skb->priority` | The last. Other bits may be overwritten by rules that read none, and tracing the flow delays unmarked packets. A trace message has no priority, so the packet jumps to one empty chain for each bit of its slot, and the trace ID links the later messages. The tables for `skb->mark` are removed meanwhile: they traced every packet in which the host had set those bits. |
 | An MTU black hole | Probe the path; compare sizes | The sizes, which the verdict already had. One large lost packet among 200 is chance once in 201, so the wording needs 1 in 1,000. |
 
 A wrong guess: a bridge with no other port was expected to give `NO_TX_TARGET`. In the test both guests had one Ethernet address, so the bridge had learned the destination on the

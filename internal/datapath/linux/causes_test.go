@@ -21,6 +21,7 @@ func runShell(t *testing.T, host *pairedHost, script string) {
 func TestDropHasTheKernelsCause(t *testing.T) {
 	const sender, receiver, markCount = 0, 1, 3
 	const inputChain = "nft 'add table ip t; add chain ip t c { type filter hook prerouting priority -500; }; add rule ip t c "
+	const markReader = "add rule inet lab acl meta mark & 0x10000 == 0x10000 accept; "
 	const bridge = "ip link add br0 address 02:00:00:00:00:78 up type bridge; ip link set tap0 address 02:00:00:00:00:77 master br0; " +
 		"ip link set geneve0 address 02:00:00:00:00:79"
 	for name, test := range map[string]struct {
@@ -35,7 +36,14 @@ func TestDropHasTheKernelsCause(t *testing.T) {
 		"iptables-legacy":  {sender, "iptables-legacy -P FORWARD DROP", nil, "netfilter: the host uses iptables-legacy"},
 		"without nftables": {sender, "nft add rule inet lab acl drop", []string{"--nftables=false"}, "netfilter: the agent does not read nftables"},
 		"a host that uses the agent's bits": {
-			sender, "nft 'add rule inet lab acl meta mark & 0x10000 == 0x10000 accept; add rule inet lab acl drop'", nil,
+			receiver, "nft '" + markReader + "add rule inet lab acl meta priority != 0:0 accept; add rule inet lab acl drop comment routed'", nil, "acl_deny: routed",
+		},
+		"a bridge that uses the agent's bits": {
+			sender, bridge + "; ip link add other up master br0 type veth peer name end; ip link set end up; bridge link set dev tap0 learning off; bridge fdb flush dev br0 dynamic; " +
+				"nft '" + markReader + "table bridge t { chain c { type filter hook forward priority 0; udp dport 5000 drop comment bridged; }; }'", nil, "acl_deny: bridged",
+		},
+		"a tc filter that uses the agent's bits": {
+			sender, "tc qdisc add dev lo clsact; tc filter add dev lo egress bpf bytecode '2,32 0 0 4294963220,22 0 0 0'; nft add rule inet lab acl drop", nil,
 			"netfilter: the agent cannot read nftables while the host uses its --skb-mark-mask",
 		},
 		"the reverse path filter": {
@@ -116,7 +124,7 @@ func TestDropHasTheKernelsCause(t *testing.T) {
 				t.Errorf("the host has %d drops and %d gaps, and the guest has received %d datagrams, expected only %d drops", dropCount, faulty.gapCount, receivedCount, markCount)
 			}
 			for _, logged := range faulty.records {
-				if actual := fmt.Sprint(logged.GetDrop().GetReason(), ": ", logged.GetDrop().GetDetail()); logged.GetKind() == pb.EventKind_error && actual != test.expected {
+				if actual := fmt.Sprint(logged.GetDrop().GetReason(), ": ", logged.GetDrop().GetDetail()+logged.GetDrop().GetRuleId()); logged.GetKind() == pb.EventKind_error && actual != test.expected {
 					t.Fatalf("the drop is %q, expected %q", actual, test.expected)
 				}
 			}

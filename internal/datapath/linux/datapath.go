@@ -47,6 +47,8 @@ type datapath struct {
 	// nftables is nil with --nftables=false, or if the host lacks nftables.
 	nftables    *nftrace.Monitor
 	connections connectionTable
+	// carrier is the nftrace.Carrier of the installed tables.
+	carrier atomic.Uint32
 	// wake starts a round, and ruleChanges a refresh.
 	wake, ruleChanges chan struct{}
 	unprovenCount     prometheus.Counter
@@ -127,14 +129,15 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 	if d.events, err = d.hooks.NewEventReader(); err != nil {
 		return err
 	}
+	d.checkMarkReaders(ctx)
 	if c.usesNFTables {
-		if d.nftables, err = nftrace.Open(ctx, c.socketMarkMask); err != nil {
+		if d.nftables, err = nftrace.Open(ctx, c.socketMarkMask, d.chooseCarrier()); err != nil {
 			d.logger.Warn("a drop by nftables will have no rule", "error", err)
 		} else {
 			defer func() { err = errors.Join(err, d.nftables.Close(context.WithoutCancel(ctx))) }()
+			d.useCarrier(d.chooseCarrier())
 		}
 	}
-	d.checkMarkReaders(ctx)
 	defer d.detachInterfaces()
 	defer d.removeSplitter()
 	topologyError := d.applyTopology()

@@ -70,7 +70,7 @@ func (d *datapath) explainMissingRule(v *visit) string {
 	}
 	if d.nftables == nil {
 		clauses = append(clauses, "the agent does not read nftables")
-	} else if v.usesTCIndex {
+	} else if v.carrier == nftrace.NoCarrier {
 		clauses = append(clauses, "the agent cannot read nftables while the host uses its --skb-mark-mask")
 	}
 	return strings.Join(clauses, "; ")

@@ -8,6 +8,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/hooks"
+	"github.com/curiocloud/hoptrace/internal/datapath/linux/nftrace"
 	"github.com/curiocloud/hoptrace/internal/datapath/ovn"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -170,9 +171,9 @@ func (d *datapath) findCause(ctx context.Context, v *visit, held *heldDrop) *age
 	case held.hasMixedReasons:
 		// One of the drops may only be that of a packet for ovn-controller.
 		return nil
-	case name == netfilterReason && d.nftables != nil && !v.usesTCIndex:
+	case name == netfilterReason && v.carrier != nftrace.NoCarrier:
 		arrivalTime := time.Now().Add(v.packet.Time - d.clock.Now())
-		if denial := d.nftables.TakeDenial(ctx, held.SocketMark, arrivalTime); denial != nil || d.nftables.MayLackVerdict(arrivalTime) {
+		if denial := d.nftables.TakeDenial(ctx, nftrace.PacketKey{Carrier: v.carrier, SocketMark: held.SocketMark}, arrivalTime); denial != nil || d.nftables.MayLackVerdict(arrivalTime) {
 			return denial
 		}
 	case d.isOVNDrop(*held):

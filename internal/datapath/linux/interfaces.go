@@ -102,7 +102,7 @@ func (d *datapath) runRefreshes(ctx context.Context) error {
 		d.checkMarkReaders(ctx)
 		err := errors.Join(policingError, readError, d.applyTopology())
 		if d.nftables != nil {
-			err = errors.Join(err, d.nftables.InstallTables(ctx))
+			err = errors.Join(err, d.refreshTracingTables(ctx))
 		}
 		if errors.Is(err, ovn.ErrUnsupportedHost) {
 			return err
@@ -132,7 +132,7 @@ func (d *datapath) checkMarkReaders(ctx context.Context) {
 		d.markWarning.report(ctx, d.logger, "packets whose skb->mark is 0 leave for some peers without their trace marks", fmt.Errorf(
 			"the routes to %d peers have several next hops and fib_multipath_hash_policy uses ports; set any bit of skb->mark on tunneled packets", d.multipathPeerCount))
 	case reader != "":
-		d.markWarning.report(ctx, d.logger, "the agent uses skb->tc_index, so a denial by nftables has no rule",
+		d.markWarning.report(ctx, d.logger, "the agent uses skb->tc_index, so some drops have no rule or stay unproven",
 			fmt.Errorf("%s reads bits of --skb-mark-mask %#x, or may; narrow one of the masks, or for an eBPF program that does not, give --mark-safe-interface", reader, d.config.socketMarkMask))
 	default:
 		d.markWarning.report(ctx, d.logger, "the host's use of skb->mark could not be checked", err)

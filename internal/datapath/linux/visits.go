@@ -6,6 +6,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/hooks"
+	"github.com/curiocloud/hoptrace/internal/datapath/linux/nftrace"
 	"github.com/curiocloud/hoptrace/internal/datapath/ovn"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -37,8 +38,8 @@ type visit struct {
 	stackedCopies []hooks.Event
 	// hasUnlistedCopy is set if a copy has left the host by an interface that is neither a port nor the underlay.
 	hasUnlistedCopy bool
-	// usesTCIndex is set if its slot is not in skb->mark, so that a verdict of nftables for that value is another packet's.
-	usesTCIndex bool
+	// carrier is the field by which nftables knows its slot. A verdict for that slot in another field is another packet's.
+	carrier nftrace.Carrier
 	// routeFailure is set if a tunnel had no route for a copy. Its driver then frees that without a drop event.
 	routeFailure *agent.Drop
 	// drops has those with a reason of dropReasons, one for each range of bytes and port.
@@ -234,7 +235,7 @@ func (d *datapath) openVisit(event *hooks.Event, packet *agent.Packet, opened *v
 		v = opened
 		v.arrival, v.packet = *event, *packet
 		d.visits[event.Mark] = v
-		if v.usesTCIndex, v.hasUnlistedCopy = d.usesTCIndex.Load(), d.mayEraseOriginal.Load(); v.hasUnlistedCopy {
+		if v.carrier, v.hasUnlistedCopy = d.getCarrier(), d.mayEraseOriginal.Load(); v.hasUnlistedCopy {
 			d.declareUnproven(v.logged, packet.Time)
 		}
 		d.startRound()

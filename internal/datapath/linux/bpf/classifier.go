@@ -24,7 +24,8 @@ type socketBuffer struct {
 	Length           uint32
 	_                uint32
 	Mark             uint32
-	_                [6]uint32
+	_                [5]uint32
+	Priority         uint32
 	IngressIndex     uint32
 	InterfaceIndex   uint32
 	TCIndex          uint32
@@ -34,7 +35,7 @@ type socketBuffer struct {
 	SegmentationSize uint32
 }
 
-// SocketBuffer returns the field of a tc program's context that has name: Length, Mark, IngressIndex, InterfaceIndex,
+// SocketBuffer returns the field of a tc program's context that has name: Length, Mark, Priority, IngressIndex, InterfaceIndex,
 // TCIndex, Data, DataEnd or SegmentationSize.
 func SocketBuffer(name string) Memory { return At[socketBuffer](Context(), 0).Field(name) }
 

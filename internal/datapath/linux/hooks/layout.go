@@ -220,7 +220,8 @@ type globals struct {
 	CompactVisitCount, UnfollowedCompactCount uint64
 	// SplitterIndex is the argument of SetSplitter.
 	SplitterIndex uint64
-	_             [3]uint64
+	UsesPriority  uint64
+	_             [2]uint64
 	RingHeads     [ringCount]ringHead
 	ChecksumTable [256]uint32
 	PrefixMasks   [maxShapeCount]Tuple

@@ -59,6 +59,7 @@ func (a assembler) openSlot(event, opened bpf.Memory) {
 			a.setChecksum(next)
 		})
 		a.setSocketMark(event.Field("SocketMark").Value)
+		a.setPriority(event)
 	})
 }
 

@@ -15,6 +15,34 @@ const (
 	maxTCIndexSlotCount               = 1<<(tcIndexPrefixShift-tcIndexSlotShift) - 1
 )
 
+// Under UsePriority, skb->priority is PriorityPrefix with the index of a slot. No qdisc has that handle by default, and its low
+// bits select the band of priority 0.
+const (
+	PriorityPrefix       = 0x7E5B0000
+	PrioritySlotShift    = 4
+	PrioritySlotBitCount = tcIndexPrefixShift - tcIndexSlotShift
+)
+
+// UsePriority makes the programs also put the slot of an arriving packet in skb->priority, if that is 0, or undoes that. nftables
+// can read that field, and cannot read skb->tc_index.
+func (h *Hooks) UsePriority(isUsed bool) {
+	var value uint64
+	if isUsed {
+		value = 1
+	}
+	atomic.StoreUint64(&h.tables.shared.UsesPriority, value)
+}
+
+// setPriority applies UsePriority to the packet that event describes. The unmarked segments of a buffer would inherit it.
+func (a assembler) setPriority(event bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		a.JumpIf(end, a.getGlobal("UsesPriority").Is(0), bpf.SocketBuffer("Priority").IsNot(0), bpf.SocketBuffer("SegmentationSize").IsNot(0))
+		slotIndex := event.Field("SocketMark").ShiftRight(a.getSocketMarkShift())
+		a.JumpIf(end, slotIndex.IsAbove(bpf.Constant(maxTCIndexSlotCount)))
+		a.Set(bpf.SocketBuffer("Priority"), slotIndex.ShiftLeft(PrioritySlotShift).Or(bpf.Constant(PriorityPrefix)))
+	})
+}
+
 // UseTCIndex makes the programs leave skb->mark alone and keep the index of a slot in skb->tc_index, or undoes that. No
 // rule, route or flow can read that field. An upcall of Open vSwitch and a tc filter that accepts the packet erase it, and
 // that packet then has no further event, as do those in the switch during a change.

@@ -57,6 +57,11 @@ func (f *MarkReaderFinder) FindReader(ctx context.Context) (string, error) {
 	return selectReader(uses, mergedBits), err
 }
 
+// MayReadPriority reports whether FindReader has found a program, a tc filter or a bridge of Open vSwitch that may read any field of a packet.
+func (f *MarkReaderFinder) MayReadPriority() bool {
+	return len(f.programUses)+len(f.filterUses) > 0 || f.SwitchDirectory != ""
+}
+
 // selectReader returns the rule of the first of uses that can treat a marked packet differently, given the mergedBits of all rules, or "".
 func selectReader(uses []markUse, mergedBits uint32) string {
 	// A guest's packet starts without a mark. It gets a compared value either in place of the agent's bits, and then

@@ -1,5 +1,5 @@
 // Package nftrace names the nftables rule that has dropped a marked packet. It turns the kernel's rule tracing on for
-// packets with some bits of skb->mark, in tables of its own, and reads the verdicts. The operator's rules do not change.
+// marked packets, in tables of its own, and reads the verdicts. The operator's rules do not change.
 package nftrace
 
 import (
@@ -10,7 +10,6 @@ import (
 	"iter"
 	"maps"
 	"os/exec"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -36,9 +35,6 @@ const (
 	tableAttribute = unix.NFTA_TABLE_NAME
 	// Linux 6.3 added NFT_MSG_DESTROYTABLE, NFT_MSG_DESTROYCHAIN and NFT_MSG_DESTROYRULE.
 	destroyTableMessage, destroyChainMessage, destroyRuleMessage = 26, 27, 28
-	ownTableName                                                 = "hoptrace"
-	// Encapsulation turns tracing off (skb_scrub_packet), so tunnelChainName turns it on again in the output hook.
-	arrivalChainName, tunnelChainName = "marked", "encapsulated"
 )
 
 var familyNames = map[byte]string{
@@ -73,11 +69,14 @@ type tracedPacket struct {
 type Monitor struct {
 	socketMarkMask uint32
 	descriptor     int
+	// carrier belongs to InstallTables.
+	carrier Carrier
 
 	mutex  sync.Mutex // Guards the fields below but areTablesChecked, and reads of descriptor.
 	buffer []byte
-	// packets has the last packet of each value of the masked skb->mark.
-	packets map[uint32]tracedPacket
+	// spelledKeys is indexed by trace ID. A key has NoCarrier until its packet has spelled its whole slot.
+	spelledKeys map[uint32]PacketKey
+	packets     map[PacketKey]tracedPacket
 	// version rises with each deletion of a table, a chain or a rule. deletionVersions has its value after the last one in
 	// each table.
 	version          uint64
@@ -92,20 +91,20 @@ type Monitor struct {
 	changeCount  uint64
 }
 
-// Open starts to trace the packets whose skb->mark has a bit of socketMarkMask.
-func Open(ctx context.Context, socketMarkMask uint32) (*Monitor, error) {
+// Open starts to trace the packets that have a slot in carrier.
+func Open(ctx context.Context, socketMarkMask uint32, carrier Carrier) (*Monitor, error) {
 	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_NETFILTER)
 	if err != nil {
 		return nil, fmt.Errorf("open a netfilter socket: %w", err)
 	}
 	m := &Monitor{
-		socketMarkMask: socketMarkMask, descriptor: descriptor, buffer: make([]byte, 1<<16), packets: map[uint32]tracedPacket{}, deletionVersions: map[tableName]uint64{},
-		descriptions: map[rulePath]*agent.Drop{},
+		socketMarkMask: socketMarkMask, descriptor: descriptor, buffer: make([]byte, 1<<16), packets: map[PacketKey]tracedPacket{}, deletionVersions: map[tableName]uint64{},
+		descriptions: map[rulePath]*agent.Drop{}, spelledKeys: map[uint32]PacketKey{},
 	}
 	if err := errors.Join(
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, receiveBufferBytes),
 		unix.Bind(descriptor, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: 1<<(unix.NFNLGRP_NFTRACE-1) | 1<<(unix.NFNLGRP_NFTABLES-1)}),
-		m.InstallTables(ctx),
+		m.InstallTables(ctx, carrier),
 	); err != nil {
 		return nil, errors.Join(fmt.Errorf("trace nftables: %w", err), unix.Close(descriptor))
 	}
@@ -118,44 +117,6 @@ func runNFT(ctx context.Context, arguments ...string) (string, error) {
 		return "", fmt.Errorf("nft: %.300s: %w", output, err)
 	}
 	return string(output), nil
-}
-
-// formatForEachFamily applies format to the families whose prerouting hooks see forwarded packets.
-func formatForEachFamily(format string) string {
-	return strings.ReplaceAll(format, "FAMILY", "inet") + strings.ReplaceAll(format, "FAMILY", "bridge")
-}
-
-// InstallTables creates the tables unless they exist. "nft flush ruleset" deletes them.
-func (m *Monitor) InstallTables(ctx context.Context) error {
-	if m.areTablesChecked.Swap(true) {
-		return nil
-	}
-	// nft may list the condition in another form, so the comment identifies the rule.
-	comment := fmt.Sprintf(`comment "mask %#x"`, m.socketMarkMask)
-	rule := fmt.Sprintf("meta mark & %#x != 0 meta nftrace set 1 %s", m.socketMarkMask, comment)
-	// nft 1.0.6 fails to list two tables in one run.
-	hasBothRules := func(family string) bool {
-		listed, err := runNFT(ctx, "list", "table", family, ownTableName)
-		return err == nil && strings.Count(listed, comment) == 2
-	}
-	if hasBothRules("inet") && hasBothRules("bridge") {
-		return nil
-	}
-	formatChain := func(name, hook string) string {
-		return fmt.Sprintf("add chain FAMILY hoptrace %s { type filter hook %s priority -1000; }\nadd rule FAMILY hoptrace %[1]s %[3]s\n", name, hook, rule)
-	}
-	_, err := runNFT(ctx, formatForEachFamily("add table FAMILY hoptrace\nflush table FAMILY hoptrace\n"+
-		formatChain(arrivalChainName, "prerouting")+formatChain(tunnelChainName, "output")))
-	if err != nil {
-		m.areTablesChecked.Store(false)
-	}
-	return err
-}
-
-// Close deletes the tables.
-func (m *Monitor) Close(ctx context.Context) error {
-	_, err := runNFT(ctx, formatForEachFamily("add table FAMILY hoptrace\ndelete table FAMILY hoptrace\n"))
-	return errors.Join(err, unix.Close(m.descriptor))
 }
 
 // ReadVerdicts reads the verdicts that the kernel gave before the call. It sends a verdict before it frees the packet.
@@ -176,6 +137,7 @@ func (m *Monitor) readVerdictsLocked() error {
 				m.version++
 				m.lossVersion, m.lossTime = m.version, time.Now()
 				clear(m.packets)
+				clear(m.spelledKeys)
 				m.noteChange()
 			}
 			return nil
@@ -201,18 +163,23 @@ func (m *Monitor) handleMessage(messageType uint8, data []byte) {
 	}
 	switch messageType {
 	case unix.NFT_MSG_TRACE:
-		if socketMark, rule, isDrop := parseTrace(data); isDrop {
-			m.addDrop(socketMark&m.socketMarkMask, rule)
-		} else if targetChain := parseTargetChain(data); targetChain != "" {
-			m.addJump(socketMark&m.socketMarkMask, jump{rule, targetChain})
-		} else if rule.table == ownTableName && (rule.chain == arrivalChainName || m.packets[socketMark&m.socketMarkMask].dropCount == 0) {
-			// The next packet with this skb->mark has come. A verdict of another chain may be that of a copy.
-			m.packets[socketMark&m.socketMarkMask] = tracedPacket{startVersion: m.version}
+		socketMark, rule, isDrop := parseTrace(data)
+		targetChain := parseTargetChain(data)
+		switch key, isStart := m.identifyPacket(data, socketMark, rule, targetChain); {
+		case isDrop:
+			m.addDrop(key, rule)
+		case isStart:
+			m.packets[key] = tracedPacket{startVersion: m.version}
+		case targetChain != "" && rule.table != ownTableName:
+			m.addJump(key, jump{rule, targetChain})
 		}
 		return
 	case unix.NFT_MSG_DELTABLE, unix.NFT_MSG_DELCHAIN, unix.NFT_MSG_DELRULE, destroyTableMessage, destroyChainMessage, destroyRuleMessage:
 		m.version++
-		m.deletionVersions[tableName{familyNames[data[0]], unix.ByteSliceToString(parseAttributes(data[messageHeaderSize:])[tableAttribute])}] = m.version
+		table := tableName{familyNames[data[0]], unix.ByteSliceToString(parseAttributes(data[messageHeaderSize:])[tableAttribute])}
+		if m.deletionVersions[table] = m.version; table.name == ownTableName {
+			clear(m.spelledKeys) // The next tables may use another carrier.
+		}
 	}
 	m.noteChange()
 }
@@ -224,15 +191,15 @@ func (m *Monitor) noteChange() {
 	m.areTablesChecked.Store(false)
 }
 
-func (m *Monitor) addJump(socketMark uint32, taken jump) {
-	if traced, found := m.packets[socketMark]; found {
+func (m *Monitor) addJump(key PacketKey, taken jump) {
+	if traced, found := m.packets[key]; found {
 		traced.jumps = append(traced.jumps[max(0, len(traced.jumps)+1-maxJumpCount):], taken)
-		m.packets[socketMark] = traced
+		m.packets[key] = traced
 	}
 }
 
-func (m *Monitor) addDrop(socketMark uint32, rule Rule) {
-	traced, found := m.packets[socketMark]
+func (m *Monitor) addDrop(key PacketKey, rule Rule) {
+	traced, found := m.packets[key]
 	if !found {
 		traced.startVersion = m.version
 	}
@@ -242,7 +209,7 @@ func (m *Monitor) addDrop(socketMark uint32, rule Rule) {
 	}
 	traced.dropCount, traced.rule, traced.readTime = traced.dropCount+1, rule, time.Now()
 	traced.path, traced.jumps = findRulePath(rule, traced.jumps), nil
-	m.packets[socketMark] = traced
+	m.packets[key] = traced
 }
 
 // isHandleValid reports whether no message so far shows that the handle of traced may stand for another rule.
@@ -317,19 +284,19 @@ func (m *Monitor) MayLackVerdict(arrivalTime time.Time) bool {
 	return arrivalTime.Before(m.lossTime)
 }
 
-// TakeDenial returns the denial of one copy of the packet whose masked skb->mark is socketMark, or nil if no verdict has been
+// TakeDenial returns the denial of one copy of the packet with key, or nil if no verdict has been
 // read since its arrivalTime. Its rule is unknown if that may have been deleted, or if several rules dropped copies.
-func (m *Monitor) TakeDenial(ctx context.Context, socketMark uint32, arrivalTime time.Time) *agent.Drop {
+func (m *Monitor) TakeDenial(ctx context.Context, key PacketKey, arrivalTime time.Time) *agent.Drop {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	traced := m.packets[socketMark]
+	traced := m.packets[key]
 	if traced.dropCount == 0 || traced.readTime.Before(arrivalTime) {
 		return nil
 	}
 	if traced.dropCount--; traced.dropCount == 0 {
-		delete(m.packets, socketMark)
+		delete(m.packets, key)
 	} else {
-		m.packets[socketMark] = traced
+		m.packets[key] = traced
 	}
 	rule := traced.rule
 	unknown := &agent.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: rule.formatChain(), IsRuleUnknown: true}

@@ -38,22 +38,22 @@ func FuzzParseTrace(f *testing.F) {
 }
 
 func TestRuleIsUnknownIfItsVerdictIsAmbiguous(t *testing.T) {
-	const socketMark = 9 << 16
+	key := PacketKey{SocketMark, 9 << 16}
 	rule := Rule{"bridge", "filter", "forward", 258}
-	deleteTable := func(m *Monitor) {
+	deleteFilterTable := func(m *Monitor) {
 		m.handleMessage(unix.NFT_MSG_DELTABLE, slices.Concat([]byte{unix.NFPROTO_BRIDGE, 0, 0, 0}, nl.NewRtAttr(tableAttribute, []byte("filter\x00")).Serialize()))
 	}
 	for name, run := range map[string]func(*Monitor){
-		"a new rule's verdict precedes the messages of its transaction": deleteTable,
-		"another rule drops another copy":                               func(m *Monitor) { m.addDrop(socketMark, Rule{"bridge", "filter", "forward", 259}) },
+		"a new rule's verdict precedes the messages of its transaction": deleteFilterTable,
+		"another rule drops another copy":                               func(m *Monitor) { m.addDrop(key, Rule{"bridge", "filter", "forward", 259}) },
 	} {
 		m := &Monitor{
-			socketMarkMask: 0xFFFF0000, packets: map[uint32]tracedPacket{}, deletionVersions: map[tableName]uint64{},
+			socketMarkMask: 0xFFFF0000, packets: map[PacketKey]tracedPacket{}, deletionVersions: map[tableName]uint64{},
 			descriptions: map[rulePath]*agent.Drop{{rule}: {RuleID: "cached"}},
 		}
 		m.handleMessage(unix.NFT_MSG_TRACE, buildTrace(dropVerdict))
 		run(m)
-		if drop := m.TakeDenial(t.Context(), socketMark, time.Time{}); drop == nil || !drop.IsRuleUnknown || drop.RuleID != "" {
+		if drop := m.TakeDenial(t.Context(), key, time.Time{}); drop == nil || !drop.IsRuleUnknown || drop.RuleID != "" {
 			t.Errorf("%s: the denial is %+v, expected IsRuleUnknown and no RuleID", name, drop)
 		}
 	}
