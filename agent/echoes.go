@@ -20,9 +20,9 @@ const (
 
 // EchoSender is what a datapath provides that can test its tunnels, as with BFD.
 type EchoSender interface {
-	// SendEcho sends echo over the underlay, and does not block. Each switch that forwards must answer one that reaches it, also
-	// without an agent. The datapath passes the answer to Agent.ReceiveEchoReply.
-	SendEcho(echo Echo)
+	// SendEcho sends echo over the underlay, and reports whether it could. It does not block. Each switch that forwards must
+	// answer at its own address, also without an agent. The datapath passes the answer to Agent.ReceiveEchoReply.
+	SendEcho(echo Echo) bool
 }
 
 // Echo is a request for the ID of the switch at an address.
@@ -76,7 +76,11 @@ func (a *Agent) sendEchoes(c *addressCheck) {
 	}
 	c.sendTime = now
 	a.deferCall(func() {
-		sender.SendEcho(Echo{SwitchID: c.silentID, SendTime: now})
+		if !sender.SendEcho(Echo{SwitchID: c.silentID, SendTime: now}) {
+			a.lock()
+			c.silenceStart, c.isOpen = now+1, false
+			a.unlock()
+		}
 		sender.SendEcho(Echo{SwitchID: c.peer, IsShared: true, SendTime: now})
 	})
 	c.timer = a.schedule(echoInterval, func() {

@@ -59,4 +59,8 @@ In `zone-loss` every second live router has a dead partner, and 12% of the live 
 The echoes take the packets' own way from the same sender, so a member that could get the packets would get the echoes. They also show when the dead switch is the one that the sender
 names, and its partner has the address. The summary then gives those leaves the partner as their peer, so that the named switch is the armed one.
 
-Left open: the Linux agent has no echo that names its responder. A link that loses every packet of every flow loses the echoes too, which the lab's faults, being for one flow, do not show.
+At first only the stand-ins that call every hook sent echoes, and `zone-loss --scale 0.02` was 96.5% conclusive: most of its hosts carry some flow with offloads. Without those it was 99.95%.
+So the Linux and Open vSwitch agents got echoes too. A UDP echo alone would take a host whose agent hangs for dead, which is the very case of an unreachable member that forwards. They therefore ask
+the member by ICMP, and the holder by ICMP and then UDP, so that a filter on ICMP gives no period.
+
+Left open: a link that loses every packet of every flow loses the echoes too, which the lab's faults, being for one flow, do not show.

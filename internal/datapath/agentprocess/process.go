@@ -4,6 +4,7 @@ package agentprocess
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -16,12 +17,15 @@ import (
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/agent/agenttls"
 	"github.com/curiocloud/hoptrace/agent/recordfile"
+	"github.com/curiocloud/hoptrace/internal/datapath/agentprocess/echo"
 )
 
 // Options are the flags of every agent.
 type Options struct {
 	switchID, certificateDirectory, listenAddress, recordPath, metricsAddress string
 	enrolment                                                                 agenttls.Enrolment
+	failoverPath                                                              string
+	sharedAddresses                                                           []string
 	armAhead                                                                  bool
 }
 
@@ -34,6 +38,10 @@ func (o *Options) AddFlags(command *cobra.Command) {
 	flags.StringVar(&o.recordPath, "record-file", "", "file on a tmpfs in which records outlive a restart of the agent (default: memory only)")
 	flags.StringVar(&o.metricsAddress, "metrics-address", "", "listen `host:port` of /metrics, without TLS or authentication (default: off)")
 	flags.BoolVar(&o.armAhead, "arm-ahead", true, "keep one log rule for all traces instead of one for each")
+	// Both are off by default, because on most networks no tunnel address moves. They let a link be named while a member of its
+	// receiver's failover group is down; see journal/failover-groups.md.
+	flags.StringVar(&o.failoverPath, "failover-file", "", "file with a switch ID, its tunnel address and its own underlay address on each line, for the switches whose tunnel addresses move")
+	flags.StringSliceVar(&o.sharedAddresses, "shared-address", nil, fmt.Sprintf("tunnel `addresses` that this switch can hold, at which it answers echoes on UDP port %d", echo.Port))
 	o.enrolment.RegisterFlags(flags)
 	for _, name := range []string{"switch-id", "certificate-directory", "listen-address"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
@@ -46,9 +54,10 @@ type Process struct {
 	// Registry takes the metrics of the datapath.
 	Registry *prometheus.Registry
 
-	options    *Options
-	server     *agenttls.Server
-	listenPort uint16
+	options         *Options
+	server          *agenttls.Server
+	listenPort      uint16
+	failoverMembers []echo.Member
 	// recordMemory passes the records from one agent to the next.
 	recordMemory agent.RecordMemory
 	// serving is the agent that collectors can reach, or nil.
@@ -63,6 +72,9 @@ func (o *Options) Run(command *cobra.Command, serve func(ctx context.Context, pr
 	p := &Process{
 		Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)), Registry: prometheus.NewRegistry(),
 		options: o, recordMemory: new(agent.HeapMemory),
+	}
+	if p.failoverMembers, err = readFailoverFile(o.failoverPath); err != nil {
+		return err
 	}
 	o.enrolment.Logger = p.Logger
 	if p.server, err = agenttls.StartServer(command.Context(), o.certificateDirectory, o.switchID, o.enrolment); err != nil {
@@ -79,7 +91,12 @@ func (o *Options) Run(command *cobra.Command, serve func(ctx context.Context, pr
 	}
 	group, ctx := errgroup.WithContext(command.Context())
 	group.Go(func() error { return p.serveMetrics(ctx) })
-	group.Go(func() error { return serve(ctx, p) })
+	group.Go(func() error {
+		if err := o.startResponders(ctx, group); err != nil {
+			return err
+		}
+		return serve(ctx, p)
+	})
 	if err := group.Wait(); command.Context().Err() == nil {
 		return err
 	}
@@ -100,6 +117,13 @@ func (p *Process) Serve(ctx context.Context, config agent.Config, runDatapath fu
 	}
 	p.listenPort = listener.Addr().(*net.TCPAddr).AddrPort().Port()
 	config.RecordMemory, config.ArmPerTrace, config.Signer = p.recordMemory, !p.options.armAhead, p.server
+	var echoSender *echo.Sender
+	if len(p.failoverMembers) > 0 {
+		if echoSender, err = echo.NewSender(p.failoverMembers); err != nil {
+			return errors.Join(fmt.Errorf("--failover-file: %w", err), listener.Close())
+		}
+		config.EchoSender = echoSender
+	}
 	tracer := agent.New(config)
 	defer tracer.Close()
 	p.serving.Store(tracer)
@@ -107,6 +131,9 @@ func (p *Process) Serve(ctx context.Context, config agent.Config, runDatapath fu
 	p.Logger.Info("serving collectors", "address", listener.Addr())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return tracer.Serve(ctx, listener) })
+	if echoSender != nil {
+		group.Go(func() error { return echoSender.Run(ctx, tracer.ReceiveEchoReply) })
+	}
 	group.Go(func() error { return runDatapath(ctx, tracer) })
 	return group.Wait()
 }

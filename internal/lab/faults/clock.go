@@ -70,6 +70,12 @@ func (c *pausableClock) runUnlessPaused(callback func()) {
 	}
 }
 
+func (c *pausableClock) isPausedNow() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isPaused
+}
+
 func (c *pausableClock) setPaused(isPaused bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

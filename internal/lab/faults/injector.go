@@ -270,6 +270,9 @@ func (i *Injector) startAgent(settings AgentSettings, datapathUptime time.Durati
 	i.record(eventlog.TracerEvent{Kind: eventlog.AgentStarted})
 	config := settings.applyTo(i.config.Agent)
 	config.Clock, config.DatapathUptime = started.clock, datapathUptime
+	if config.HasFingerprints {
+		config.EchoSender = started
+	}
 	if settings.UsesOffload && !settings.UsesProtocol1 {
 		started.agent = i.target.StartOffloadingAgent(config, func(config agent.Config) *agent.Agent {
 			started.Datapath, config.Datapath = config.Datapath, probeRefuser{started}
@@ -278,9 +281,6 @@ func (i *Injector) startAgent(settings AgentSettings, datapathUptime time.Durati
 	} else {
 		started.agent = i.target.StartAgent(func(datapath agent.Datapath) *agent.Agent {
 			started.Datapath, config.Datapath = datapath, started
-			if started.protocol1 == nil {
-				config.EchoSender = started
-			}
 			return agent.New(config)
 		})
 	}

@@ -78,9 +78,8 @@ func getRuleTag(rule agent.Rule) mark.Tag {
 	return rule.FirstTag
 }
 
-// SendEcho waits for the end of a pause of the datapath.
-func (l *lifetime) SendEcho(echo agent.Echo) {
-	if sender, isSender := l.Datapath.(agent.EchoSender); isSender {
-		l.injector.datapathClock.runUnlessPaused(func() { sender.SendEcho(echo) })
-	}
+// SendEcho sends nothing while the datapath is paused.
+func (l *lifetime) SendEcho(echo agent.Echo) bool {
+	sender, isSender := l.Datapath.(agent.EchoSender)
+	return isSender && !l.injector.datapathClock.isPausedNow() && sender.SendEcho(echo)
 }

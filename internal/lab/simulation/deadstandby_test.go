@@ -48,11 +48,9 @@ func TestLinkIsNamedToAStandbyThatHasTheAddressOfASwitchThatIsDown(t *testing.T)
 }
 
 func TestLinkFromAnOffloadingSwitchIsNamedBesideAStandbyThatIsDown(t *testing.T) {
-	runKnownIssues(t, map[string]knownIssue{"a datapath like that of the Linux agent sends no echoes": {
-		script: "flow to_outside packets_per_second=50\n stage switch_ids=a\n stage switch_ids=b standby_id=standby\n" + forwardTraceLine + formatLinkFault("drop", "") +
-			"tracer-fault kind=use_offload switches=a id=offload\n",
-		trigger: "tracer-fault kind=stop_switch switches=standby id=dead\n", expectedVerdict: "trace-1 forward_site=a>b", expectedCause: "reason=records_incomplete",
-	}})
+	for _, fault := range faultsOfTheLinkToB {
+		checkLinkIsNamed(t, formatStandbyScript("packets_per_second=50", "stop_switch")+"tracer-fault kind=use_offload switches=a id=offload\nnetwork-fault id=link "+fault, "b")
+	}
 }
 
 // The standby answers the echoes, so it may take the address at any time and drop the flow.

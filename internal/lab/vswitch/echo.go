@@ -19,14 +19,13 @@ const (
 )
 
 // SendEcho implements agent.EchoSender.
-func (d *datapath) SendEcho(echo agent.Echo) {
+func (d *datapath) SendEcho(echo agent.Echo) bool {
 	s, receiverID, flags := d.owner, echo.SwitchID, byte(0)
 	if echo.IsShared {
 		receiverID, flags = s.findAddressHolder(echo.SwitchID), echoSharedFlag
 	}
 	datagram := binary.BigEndian.AppendUint64(append(bytes.Clone(echoHeader), flags), uint64(echo.SendTime))
-	// An echo that cannot be sent is like one that the underlay loses.
-	_ = s.config.Underlay.Send(receiverID, pb.Link_geneve, append(datagram, echo.SwitchID...))
+	return s.config.Underlay.Send(receiverID, pb.Link_geneve, append(datagram, echo.SwitchID...)) == nil
 }
 
 // findAddressHolder returns the switch to which a takeover delivers any packets for peer now, or peer.
