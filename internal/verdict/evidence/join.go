@@ -189,7 +189,7 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord) (visit joinedVisit, 
 	var minDistance int64
 	for _, leave := range leaves.list {
 		lead, lag := leave.epoch.clock.Latest(leave.time)-earliest, latest-leave.findEarliestTime()
-		isInWindow := leave.epoch.clock.IsKnown() && lead <= maxJoinLead && lag <= maxJoinLag
+		isInWindow := leave.epoch.clock.IsKnown() && lead <= maxJoinLead && lag <= maxJoinLag && !l.isAcrossRestart(leave, earliest, latest)
 		if distance := max(lead, lag); (isInWindow || l.join.isDecided) && (!isJoined || distance < minDistance) {
 			visit.packetID, visit.hopIndex, minDistance, isJoined = leave.packetID, leave.hopIndex+1, distance, true
 		}
@@ -201,6 +201,21 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord) (visit joinedVisit, 
 		epoch.visits.joined[arrive.packetID], leaves.hasArrival = visit, true
 	}
 	return visit, isJoined
+}
+
+// isAcrossRestart reports whether an agent of the sender of leave provably started between that and an arrival from earliest to
+// latest. It did not know the keys of its predecessor, so the arrival may be of another trace.
+func (l *Log) isAcrossRestart(leave compactLeave, earliest, latest int64) bool {
+	return slices.ContainsFunc(l.epochs, func(epoch *Epoch) bool {
+		if epoch.facts.GetSwitchId() != leave.epoch.facts.GetSwitchId() || !epoch.clock.IsKnown() {
+			return false
+		}
+		startTime := epoch.facts.GetAgentStartTime()
+		if epoch == leave.epoch {
+			return latest < epoch.clock.Earliest(startTime)
+		}
+		return leave.findEarliestTime() < epoch.clock.Earliest(startTime) && epoch.clock.Latest(startTime) < earliest
+	})
 }
 
 // contradicts reports whether watermark covers the time of v and not its records, because a claim has replayed them since.

@@ -32,13 +32,19 @@ type pair struct {
 	sendTime      time.Duration
 }
 
+func createHost(t *testing.T) *netns.Namespace {
+	host := switchtest.CreateNamespace(t)
+	switchtest.RequireSuccess(t, host.SetParameter("ipv6/conf/default/disable_ipv6", "0"))
+	return host
+}
+
 // newPair takes the format of the addresses, with a verb for the host's number, and what follows them in `ip address add`.
 func newPair(t *testing.T, addressFormat, suffix string) *pair {
 	if err := netns.CheckRequirements(); err != nil {
 		t.Skipf("cannot create network namespaces: %v", err)
 	}
 	getAddress := func(number int) netip.Addr { return netip.MustParseAddr(fmt.Sprintf(addressFormat, number)) }
-	p, own := &pair{t: t, sharedAddress: getAddress(9).String() + suffix, replies: make(chan reply, 1024)}, switchtest.CreateNamespace(t)
+	p, own := &pair{t: t, sharedAddress: getAddress(9).String() + suffix, replies: make(chan reply, 1024)}, createHost(t)
 	var group sync.WaitGroup
 	t.Cleanup(group.Wait)
 	run := func(task func(context.Context) error) {
@@ -51,7 +57,7 @@ func newPair(t *testing.T, addressFormat, suffix string) *pair {
 	switchtest.RequireSuccess(t, own.RunIP("link add br0 up type bridge", "address add "+getAddress(8).String()+suffix+" dev br0"))
 	var members []echo.Member
 	for number := 1; number <= 2; number++ {
-		host, name := switchtest.CreateNamespace(t), fmt.Sprint("gw-", number)
+		host, name := createHost(t), fmt.Sprint("gw-", number)
 		switchtest.RequireSuccess(t, own.Connect(name, host, "eth0", 1500), own.RunIP("link set "+name+" master br0"),
 			host.RunIP("address add "+getAddress(number).String()+suffix+" dev eth0"), host.Do(func() error {
 				responder, err := echo.Listen(t.Context(), getAddress(9), name)
