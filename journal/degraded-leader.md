@@ -22,11 +22,13 @@ A controller of 0.3.0 refuses the probe, which counts as healthy.
 
 ## Results
 
-Three controllers as processes, idle, one run each.
+Three controllers as processes. `strace` delayed the synchronizations, under about 50 submissions a second.
 
 | fault at the leader | until a follower reports another leader | `/readyz` of the old leader |
 |---|---|---|
-| Packets above 1,400 bytes from it are dropped | 3.2 s; never before | Fails, and names the cause |
-| Those to it are dropped | 3.3 s | The same |
+| Packets above 1,400 bytes from it are dropped | 3.2 and 3.9 s; never before | Fails, and names the cause |
+| Those to it are dropped | 3.3 and 3.8 s | The same |
+| Each fsync takes 100 or 200 ms | 3.0 s in three runs | Not measured |
+| Each fsync of all three takes 200 ms | No change in 20 s | Succeeds. The followers' reads took over its 1 s |
 
 Readiness does not use the failure of heartbeats: over the quota all controllers would leave the load balancer, and reads still work there.

@@ -1,0 +1,30 @@
+# Bulk submission and a stream of verdicts
+
+## Problem
+
+Automation made two calls for each trace, one of them a long poll. With short traces the API was a quarter of the controllers' profile, and a consumer of all verdicts had to page through lists, which are in the order of submission.
+
+## Submission
+
+`CreateTraces` runs `CreateTrace` for each request, so admission, idempotency and the audit log have one implementation. The client joins concurrent *attempts* into calls, beneath its failover.
+Retries, `submission_id` and `Retry-After` therefore work for each trace as before. With a controller of 0.3.0 it makes single calls.
+
+## The stream's cursor
+
+| option | result |
+|---|---|
+| The client names the traces that it still lacks | Not built. It is exact and stateless, but cannot serve a consumer that did not submit them. |
+| The verdict's time | Rejected. A proposing controller stamps it before the commit, which may be delayed without a bound. |
+| The archive's positions alone | Rejected. A trace gets one only after its attachment period. |
+| Store the revision with each verdict | Not built. A controller of 0.3.0 would drop it when it archives. |
+| **A revision and an archive position** | Chosen. Nothing new is stored. |
+
+Each controller keeps the tags of the last 131,072 verdicts with the revision at which it saw each, which is never below the true one. If they reach back to the cursor, a resumption repeats at most the verdicts of one watch response.
+Otherwise, as after a restart of that controller, it reads the archive from the position and then all decided traces in etcd. That skips nothing, because a verdict after the cursor was not archived at the cursor. It repeats those that
+were decided but not yet archived. So the stream is at least once.
+
+A vouch can roll the store back, after which revisions repeat. A token from before it is refused only while it is ahead of the store. `hoptrace batch` reads a trace by itself 10 s after its deadline, so it ends in that case too.
+
+## Results
+
+At 110 traces a second the controllers took 6% less, with about one request in each call; larger bundles were not measured. `hoptrace batch` got all 600 verdicts of 600 rows in 7.3 s, while the controllers were killed and restarted in turn.
