@@ -1,8 +1,10 @@
 package controller
 
 import (
+	"context"
 	"math"
 	"net/http"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,7 +27,7 @@ var (
 	importRequest = requestLimits{maxBytes: 8 << 20, maxDecodedBytes: 64 << 20}
 )
 
-// maxDecodingUpdateCount bounds the inventory updates in memory. The store applies one at a time anyway.
+// maxDecodingUpdateCount bounds the inventory updates in memory that are not known to be small.
 const maxDecodingUpdateCount = 16
 
 // requiredRoles has the role of every method. It is checked before the request's body is read.
@@ -96,14 +98,24 @@ func (c *Controller) requireRole(next http.Handler) http.Handler {
 	})
 }
 
+type slotKey struct{}
+
+// releaseSlot ends the share of the request with ctx in limitConcurrency.
+func releaseSlot(ctx context.Context) {
+	if release, isLimited := ctx.Value(slotKey{}).(func()); isLimited {
+		release()
+	}
+}
+
 // limitConcurrency lets requests beyond maxCount wait, with their bodies unread.
 func limitConcurrency(next http.Handler, maxCount int) http.Handler {
 	slots := make(chan struct{}, maxCount)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		select {
 		case slots <- struct{}{}:
-			defer func() { <-slots }()
-			next.ServeHTTP(writer, request)
+			release := sync.OnceFunc(func() { <-slots })
+			defer release()
+			next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), slotKey{}, release)))
 		case <-request.Context().Done():
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/security/auth"
 	"github.com/curiocloud/hoptrace/internal/storage/inventory"
@@ -18,6 +19,9 @@ func (c *Controller) UpdateInventory(
 ) (*connect.Response[pb.UpdateInventoryResponse], error) {
 	if err := auth.Require(ctx, auth.RoleAdmin); err != nil {
 		return nil, err
+	}
+	if isSmallUpdate(request.Msg) {
+		releaseSlot(ctx)
 	}
 	if err := c.store.CheckQuota(0); err != nil {
 		return nil, newOverloadError(err, quotaRetryDelay)
@@ -46,6 +50,16 @@ func (c *Controller) UpdateInventory(
 	}
 	c.config.Audit.Record(ctx, auth.EventInventoryUpdated, details...)
 	return connect.NewResponse(&pb.UpdateInventoryResponse{}), nil
+}
+
+// isSmallUpdate reports whether the store's limit on waiting updates suffices to bound the memory of request.
+func isSmallUpdate(request *pb.UpdateInventoryRequest) bool {
+	const maxBytes = 8 << 10
+	entryCount := len(request.GetExpectedNics())
+	for _, entries := range []*pb.InventoryEntries{request.GetPut(), request.GetRemove()} {
+		entryCount += len(entries.GetSwitches()) + len(entries.GetNetworks()) + len(entries.GetNics())
+	}
+	return entryCount <= 2*table.MaxUpdateEntryCount && proto.Size(request) <= maxBytes
 }
 
 func listEntryNames(entries *pb.InventoryEntries) []string {

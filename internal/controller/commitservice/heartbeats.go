@@ -42,7 +42,7 @@ func (s *Service) buildHeartbeat() (heartbeat *pb.ControllerHeartbeat, expiredRu
 	defer s.mutex.Unlock()
 	heartbeat = &pb.ControllerHeartbeat{
 		RunId: s.runID, Sequence: s.membership.GetOwnSequence() + 1, Name: s.config.Name, Address: s.config.Address,
-		WallTime: s.config.GetWallTime().UnixNano(), ServedDuration: new(int64(s.availability.GetServedDuration(s.now()))),
+		IgnoresSwitchAddresses: true, WallTime: s.config.GetWallTime().UnixNano(), ServedDuration: new(int64(s.availability.GetServedDuration(s.now()))),
 	}
 	// A collector may have several sessions, of which the newest counts.
 	statuses := map[string]*pb.CollectorStatus{}
@@ -67,6 +67,7 @@ func (s *Service) handleHeartbeat(heartbeat *pb.ControllerHeartbeat, isFromListi
 	if !s.membership.AddHeartbeat(heartbeat) {
 		return
 	}
+	s.upgrade.addHeartbeat(s.now(), heartbeat)
 	if name := heartbeat.GetName(); name != s.config.Name && isFromListing {
 		s.clock.ExpectPeer(name)
 	} else if name != s.config.Name {
@@ -81,6 +82,9 @@ func (s *Service) handleHeartbeat(heartbeat *pb.ControllerHeartbeat, isFromListi
 		memberNames = s.config.ListMemberNames()
 	}
 	s.clock.RetainPeers(s.now(), memberNames)
+	if s.upgrade.isComplete(s.now(), memberNames) {
+		s.config.Store.OmitSwitchAddresses()
+	}
 	if s.updateCollectorsLocked(); heartbeat.GetRunId() == s.runID {
 		s.availability.AddOwnHeartbeat(s.now(), len(s.collectors) > 0)
 	} else {

@@ -70,6 +70,7 @@ type Service struct {
 	revision        int64
 	revisionChanged chan struct{}
 	membership      *ownership.Membership
+	upgrade         upgradeProgress
 	availability    ownership.Availability
 	clock           ownership.ClusterClock
 	isClockSettled  bool

@@ -42,7 +42,7 @@ const (
 	peerIdleTimeout = 10 * time.Second
 	maxMessageBytes = 64 << 10
 	// maxIdlePeerConnectionCount is for one peer.
-	maxIdlePeerConnectionCount = 8
+	maxIdlePeerConnectionCount = 32
 )
 
 type reportRequest struct {

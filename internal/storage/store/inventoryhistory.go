@@ -36,6 +36,8 @@ type inventoryHistory struct {
 	// writes has consecutive writes, the latest last.
 	writes        []inventoryWrite
 	latestVersion InventoryVersion
+	// extended is closed and replaced when writes grows.
+	extended chan struct{}
 }
 
 type inventoryWrite struct {
@@ -173,6 +175,18 @@ func (h *inventoryHistory) appendLocked(head *inventoryHead) {
 		}
 	}
 	h.writes = append(h.writes[max(0, len(h.writes)+1-maxHistoryLength):], write)
+	close(h.extended)
+	h.extended = make(chan struct{})
+}
+
+// getLatest returns the revision of the latest write, or -1 if h is empty, and a channel that the next write closes.
+func (h *inventoryHistory) getLatest() (modRevision int64, extended <-chan struct{}) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	if len(h.writes) == 0 {
+		return -1, h.extended
+	}
+	return h.writes[len(h.writes)-1].modRevision, h.extended
 }
 
 // findUpdate reports whether a write after sinceRevision has settled the update with id. isKnown is false if h begins later.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/storage/inventory/table"
@@ -22,9 +23,12 @@ import (
 const (
 	// sharedWriteInterval is the least time between the starts of two writes while updates are concurrent.
 	sharedWriteInterval = 10 * time.Millisecond
-	// A write takes no further update beyond these limits, which are within those of etcd whatever the compression.
-	maxSharedWriteBytes       = kv.MaxWriteBytes * 7 / 8
-	maxSharedWriteBucketCount = 2048
+	// maxSharedWriteBytes is the estimated size beyond which a write takes no further update.
+	maxSharedWriteBytes = kv.MaxWriteBytes * 3 / 4
+	// compressorCount is the number of encoders of layout.CompressBatch, less one for the log of traces.
+	compressorCount = 3
+	// maxQueuedUpdateCount is about what a controller writes in a second. Further updates are refused at once.
+	maxQueuedUpdateCount = 2048
 	// inventoryWriteTimeout bounds one attempt. Each update has its own deadline.
 	inventoryWriteTimeout = 10 * time.Second
 )
@@ -33,13 +37,15 @@ const (
 type inventoryUpdate struct {
 	ctx     context.Context
 	request *pb.UpdateInventoryRequest
-	// id is 0 unless another controller may apply the update too, after sinceRevision.
+	// id is 0 unless two controllers may try to apply the update, after sinceRevision.
 	id            uint64
 	sinceRevision int64
-	result        chan error
+	// recordsRefusal is set if a copy that the leader may still get must not be applied after this one has been refused.
+	recordsRefusal bool
+	result         chan error
 }
 
-// updateQueue has the updates that wait for the next write.
+// updateQueue has updates in the order of their arrival.
 type updateQueue struct {
 	added chan struct{}
 
@@ -50,19 +56,21 @@ type updateQueue struct {
 // UpdateInventory removes and then puts entries, atomically. Invalid entries give a table.EntryError, and an inventory that differs
 // from expectedNICs gives table.ErrNICChanged. Concurrent updates share a write, and fail independently.
 func (s *Store) UpdateInventory(ctx context.Context, put, remove *pb.InventoryEntries, expectedNICs ...*pb.NIC) error {
-	return s.submitUpdate(&inventoryUpdate{ctx: ctx, request: &pb.UpdateInventoryRequest{Put: put, Remove: remove, ExpectedNics: expectedNICs}})
+	// The writer normalizes addresses in place, possibly after the caller has stopped waiting.
+	request := proto.CloneOf(&pb.UpdateInventoryRequest{Put: put, Remove: remove, ExpectedNics: expectedNICs})
+	update := &inventoryUpdate{ctx: ctx, request: request, result: make(chan error, 1)}
+	if s.relay.Load() != nil {
+		s.relayedUpdates.addUpdate(update)
+	} else {
+		s.updates.addUpdate(update)
+	}
+	return s.waitForUpdate(update)
 }
 
-func (s *Store) submitUpdate(update *inventoryUpdate) error {
-	// The writer normalizes addresses in place, possibly after the caller has stopped waiting.
-	update.request, update.result = proto.CloneOf(update.request), make(chan error, 1)
-	s.updates.mutex.Lock()
-	s.updates.updates = append(s.updates.updates, update)
-	s.updates.mutex.Unlock()
-	select {
-	case s.updates.added <- struct{}{}:
-	default:
-	}
+// OmitSwitchAddresses tells s that no controller of release 0.3.0 is left. Its next update stores that for all controllers.
+func (s *Store) OmitSwitchAddresses() { s.omitsSwitchAddresses.Store(true) }
+
+func (s *Store) waitForUpdate(update *inventoryUpdate) error {
 	select {
 	case err := <-update.result:
 		return err
@@ -73,23 +81,52 @@ func (s *Store) submitUpdate(update *inventoryUpdate) error {
 	}
 }
 
-// takeUpdates appends the queued updates to pending, and leaves out those whose callers have stopped waiting.
-func (q *updateQueue) takeUpdates(pending []*inventoryUpdate) []*inventoryUpdate {
+var errTooManyUpdates = fmt.Errorf("%w: %d updates of the inventory are waiting", ErrUnavailable, maxQueuedUpdateCount)
+
+// addUpdate settles update with errTooManyUpdates if q is full.
+func (q *updateQueue) addUpdate(update *inventoryUpdate) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	pending, q.updates = append(pending, q.updates...), nil
-	return slices.DeleteFunc(pending, func(update *inventoryUpdate) bool { return update.ctx.Err() != nil })
+	if len(q.updates) == maxQueuedUpdateCount {
+		update.result <- errTooManyUpdates
+		return
+	}
+	q.updates = append(q.updates, update)
+	select {
+	case q.added <- struct{}{}:
+	default:
+	}
+}
+
+// takeUpdates appends queued updates to pending, and leaves out those whose callers have stopped waiting. It returns none only when
+// ctx has ended.
+func (q *updateQueue) takeUpdates(ctx context.Context, pending []*inventoryUpdate) []*inventoryUpdate {
+	for ctx.Err() == nil {
+		q.mutex.Lock()
+		count := min(len(q.updates), maxQueuedUpdateCount/2-len(pending))
+		pending, q.updates = append(pending, q.updates[:count]...), slices.Delete(q.updates, 0, count)
+		q.mutex.Unlock()
+		if pending = slices.DeleteFunc(pending, func(update *inventoryUpdate) bool { return update.ctx.Err() != nil }); len(pending) > 0 {
+			return pending
+		}
+		if q.isEmpty() {
+			select {
+			case <-q.added:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return nil
+}
+
+func (q *updateQueue) isEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.updates) == 0
 }
 
 func (s *Store) runInventoryWrites(ctx context.Context) {
-	for pending := []*inventoryUpdate(nil); ctx.Err() == nil; {
-		if pending = s.updates.takeUpdates(pending); len(pending) == 0 {
-			select {
-			case <-s.updates.added:
-			case <-ctx.Done():
-			}
-			continue
-		}
+	for pending := s.updates.takeUpdates(ctx, nil); len(pending) > 0; pending = s.updates.takeUpdates(ctx, pending) {
 		startTime, isShared := time.Now(), len(pending) > 1
 		if pending = s.writeUpdates(ctx, pending); isShared && len(pending) == 0 {
 			contexttime.Sleep(ctx, sharedWriteInterval-time.Since(startTime))
@@ -131,11 +168,16 @@ func (s *Store) writeUpdates(ctx context.Context, pending []*inventoryUpdate) []
 type sharedUpdate struct {
 	base *Inventory
 	// results has the answer to each update, which holds if the write succeeds.
-	results   []error
-	change    table.Change
-	updateIDs []uint64
-	// byteCount is the uncompressed size of the buckets.
-	byteCount int
+	results              []error
+	change               table.Change
+	updateIDs            []uint64
+	estimatedBytes       int
+	omitsSwitchAddresses bool
+
+	// encode sets the fields below.
+	encodedHead string
+	operations  []clientv3.Op
+	byteCount   int
 }
 
 func (w *sharedUpdate) isEmpty() bool { return len(w.change.Buckets) == 0 && len(w.updateIDs) == 0 }
@@ -147,10 +189,17 @@ func prepareUpdates(ctx context.Context, read func(context.Context) (*Inventory,
 		return nil, err
 	}
 	write := &sharedUpdate{base: base}
+	if write.omitsSwitchAddresses = base.head.GetOmitsSwitchAddresses() || base.source.store.omitsSwitchAddresses.Load(); write.omitsSwitchAddresses {
+		base.OmitSwitchAddresses()
+	}
 	for _, update := range pending {
 		if !write.addUpdate(ctx, update) {
 			break
 		}
+	}
+	// The estimate may be too low. Only an update that is too large by itself is refused.
+	if write.encode(); write.exceedsLimits() && len(write.results) > 1 {
+		return prepareUpdates(ctx, read, pending[:len(write.results)/2])
 	}
 	return write, nil
 }
@@ -159,15 +208,12 @@ var errUpdateUnknown = fmt.Errorf("%w: another controller may have applied the u
 
 // addUpdate returns false, and changes nothing, if update does not fit w.
 func (w *sharedUpdate) addUpdate(ctx context.Context, update *inventoryUpdate) (isAdded bool) {
-	if w.byteCount > maxSharedWriteBytes { // The first update may be refused for its size, and must not take others with it.
-		return false
-	}
 	if update.id != 0 {
 		switch isSettled, isKnown := w.base.source.store.history.findUpdate(update.id, update.sinceRevision); {
 		case !isKnown:
 			w.results = append(w.results, errUpdateUnknown)
 			return true
-		case isSettled:
+		case isSettled || slices.Contains(w.updateIDs, update.id):
 			w.results = append(w.results, nil)
 			return true
 		}
@@ -177,36 +223,76 @@ func (w *sharedUpdate) addUpdate(ctx context.Context, update *inventoryUpdate) (
 	if err == nil {
 		change, err = w.base.PrepareUpdate(ctx, update.request.GetPut(), update.request.GetRemove())
 	}
-	if err == nil {
-		byteCount := w.byteCount
-		for id, bucket := range change.Buckets {
-			byteCount += len(bucket) - len(w.change.Buckets[id])
-		}
-		exceedsLimits := byteCount > maxSharedWriteBytes || len(w.change.Buckets)+len(change.Buckets) > maxSharedWriteBucketCount
-		if exceedsLimits && len(w.results) > 0 {
-			return false
-		}
-		w.base.ApplyChange(change)
-		w.change.Add(change)
-		w.byteCount = byteCount
+	if err == nil && !w.addChange(change) {
+		return false
+	}
+	if update.id != 0 && (err == nil || update.recordsRefusal) {
+		w.updateIDs = append(w.updateIDs, update.id)
 	}
 	w.results = append(w.results, err)
 	return true
+}
+
+// addChange returns false, and changes nothing, if change is unlikely to fit beside the earlier updates of w.
+func (w *sharedUpdate) addChange(change table.Change) (isAdded bool) {
+	estimatedBytes := w.estimatedBytes
+	for id, bucket := range change.Buckets {
+		estimatedBytes += table.EstimateStoredBytes(id, bucket) - table.EstimateStoredBytes(id, w.change.Buckets[id])
+	}
+	if estimatedBytes > maxSharedWriteBytes && len(w.results) > 0 {
+		return false
+	}
+	w.base.ApplyChange(change)
+	w.change.Add(change)
+	w.estimatedBytes = estimatedBytes
+	return true
+}
+
+// encode sets the head and the operations of w. Compression is half of an update's CPU time, so it uses several processors.
+func (w *sharedUpdate) encode() {
+	head, bucketIDs := proto.CloneOf(w.base.head), slices.Sorted(maps.Keys(w.change.Buckets)) // Other readers share the head.
+	values := make([]layout.KeyValue, len(bucketIDs))
+	if w.base.headModRevision == 0 {
+		head.Generation = rand.Uint64()
+		values = append(values, layout.KeyValue{Key: layout.FormatGenerationKey(head.GetGeneration()), Value: generationComplete})
+	}
+	head.WriteId, head.OmitsSwitchAddresses = rand.Uint64(), w.omitsSwitchAddresses
+	head.Change = &pb.StoredInventoryChange{
+		WriteId: head.GetWriteId(), PreviousWriteId: w.base.head.GetWriteId(),
+		Subjects: slices.Compact(slices.Sorted(slices.Values(w.change.Subjects))), UpdateIds: w.updateIDs,
+	}
+	addCounts(head, w.change.Counts)
+	var compressions errgroup.Group
+	compressions.SetLimit(compressorCount)
+	for index, id := range bucketIDs {
+		if id < table.SwitchBucketCount { // Controllers of release 0.3.0 then reload the switches.
+			head.SwitchesId = head.GetWriteId()
+		}
+		head.Change.BucketIds = append(head.Change.BucketIds, uint32(id))
+		compressions.Go(func() error {
+			values[index] = layout.KeyValue{Key: layout.FormatBucketKey(head.GetGeneration(), id), Value: string(layout.CompressBatch(w.change.Buckets[id]))}
+			return nil
+		})
+	}
+	_ = compressions.Wait() // None fails.
+	w.encodedHead = layout.EncodeMessage(head)
+	w.operations, w.byteCount = kv.NewPuts(append(values, layout.KeyValue{Key: layout.InventoryKey, Value: w.encodedHead}))
+}
+
+func (w *sharedUpdate) exceedsLimits() bool {
+	return w.byteCount > kv.MaxWriteBytes || len(w.operations) > kv.MaxNestedOperationCount*kv.MaxNestedOperationCount
 }
 
 // commitInventoryWrite reports false if another import or update came after the base of write.
 func (s *Store) commitInventoryWrite(ctx context.Context, write *sharedUpdate) (isStored bool, err error) {
 	defer s.inventoryChangeCount.Add(1)
 	base := write.base
-	head, values := write.encode()
-	encodedHead := layout.EncodeMessage(head)
-	operations, byteCount := kv.NewPuts(append(values, layout.KeyValue{Key: layout.InventoryKey, Value: encodedHead}))
-	if byteCount > kv.MaxWriteBytes || len(operations) > kv.MaxNestedOperationCount*kv.MaxNestedOperationCount {
+	if write.exceedsLimits() {
 		return false, table.NewEntryError(fmt.Errorf("the update rewrites %d buckets with %d bytes, which is too much for one write; send fewer entries",
-			len(write.change.Buckets), byteCount))
+			len(write.change.Buckets), write.byteCount))
 	}
 	response, err := s.WriteIf(ctx, kv.InteractiveWrite,
-		[]clientv3.Cmp{kv.CompareUnchanged(layout.InventoryKey, base.headModRevision)}, operations, clientv3.OpGet(layout.InventoryKey))
+		[]clientv3.Cmp{kv.CompareUnchanged(layout.InventoryKey, base.headModRevision)}, write.operations, clientv3.OpGet(layout.InventoryKey))
 	if err != nil {
 		return false, fmt.Errorf("update the inventory: %w", err)
 	}
@@ -215,7 +301,7 @@ func (s *Store) commitInventoryWrite(ctx context.Context, write *sharedUpdate) (
 	}
 	// Another copy of this request may have been applied first, and other changes after it, which a repeat would undo.
 	for version := kv.GetKeyValue(response.Responses[0]); version.GetModRevision() > base.headModRevision; {
-		if string(version.Value) == encodedHead {
+		if string(version.Value) == write.encodedHead {
 			return true, nil
 		}
 		earlier, err := s.Read(ctx, clientv3.OpGet(layout.InventoryKey, kv.AtRevision(version.ModRevision-1)...))
@@ -225,27 +311,4 @@ func (s *Store) commitInventoryWrite(ctx context.Context, write *sharedUpdate) (
 		version = kv.GetKeyValue(earlier.Responses[0])
 	}
 	return false, nil
-}
-
-// encode returns the new head, and the other values of w.
-func (w *sharedUpdate) encode() (head *pb.StoredInventory, values []layout.KeyValue) {
-	head = proto.CloneOf(w.base.head) // Other readers share it.
-	if w.base.headModRevision == 0 {
-		head.Generation = rand.Uint64()
-		values = append(values, layout.KeyValue{Key: layout.FormatGenerationKey(head.GetGeneration()), Value: generationComplete})
-	}
-	head.WriteId = rand.Uint64()
-	head.Change = &pb.StoredInventoryChange{
-		WriteId: head.GetWriteId(), PreviousWriteId: w.base.head.GetWriteId(),
-		Subjects: slices.Compact(slices.Sorted(slices.Values(w.change.Subjects))), UpdateIds: w.updateIDs,
-	}
-	addCounts(head, w.change.Counts)
-	for _, id := range slices.Sorted(maps.Keys(w.change.Buckets)) {
-		if id < table.SwitchBucketCount { // Controllers of release 0.3.0 then reload the switches.
-			head.SwitchesId = head.GetWriteId()
-		}
-		head.Change.BucketIds = append(head.Change.BucketIds, uint32(id))
-		values = append(values, layout.KeyValue{Key: layout.FormatBucketKey(head.GetGeneration(), id), Value: string(layout.Compress(w.change.Buckets[id]))})
-	}
-	return head, values
 }

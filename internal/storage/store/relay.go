@@ -30,21 +30,24 @@ type Relay interface {
 
 type relayClient struct {
 	Relay
-	// retryTime is nil until a request has failed.
-	retryTime atomic.Pointer[time.Time]
+	// retryTime is nil until a request has failed. updateRetryTime is the same for updates of the inventory.
+	retryTime, updateRetryTime atomic.Pointer[time.Time]
 }
 
-// UseRelay makes s send its batches and heartbeats through the leader, and combine those of others while it is the leader.
+// UseRelay makes s send its batches, heartbeats and inventory updates through the leader, and combine those of others while it is the leader.
 func (s *Store) UseRelay(relay Relay) {
 	relay.SetLeaderHandler(s.handleRelayedPart)
 	s.relay.Store(&relayClient{Relay: relay})
 }
 
-// handleRelayedPart answers a pb.WritePart with the result of combinePart as a varint.
+// handleRelayedPart answers a pb.WritePart with the result of combinePart as a varint, or with that of handleRelayedUpdates.
 func (s *Store) handleRelayedPart(ctx context.Context, request []byte) ([]byte, error) {
 	part := &pb.WritePart{}
 	if err := proto.Unmarshal(request, part); err != nil {
 		return nil, err
+	}
+	if len(part.GetInventoryUpdates()) > 0 {
+		return s.handleRelayedUpdates(ctx, part.GetInventoryUpdates())
 	}
 	return binary.AppendVarint(nil, s.combinePart(ctx, part)), nil
 }

@@ -50,7 +50,9 @@ type Store struct {
 	history  inventoryHistory
 	buckets  bucketCache
 	tenants  tenantIndex
-	updates  updateQueue
+	// updates wait for a write of s, and relayedUpdates for a request to the leader.
+	updates, relayedUpdates updateQueue
+	omitsSwitchAddresses    atomic.Bool
 	// recentHead is valid until inventoryChangeCount grows, as it does with each change that s makes or sees.
 	recentHead           atomic.Pointer[inventoryHead]
 	inventoryChangeCount atomic.Int64
@@ -74,7 +76,8 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store
 	s.tags.slot, s.tags.prefetchRequests, s.barrier.requested = make(chan struct{}, 1), make(chan mark.Tag, 1), make(chan struct{}, 1)
 	s.batcher.store, s.batcher.changed = s, make(chan struct{}, 1)
 	s.replica.store, s.replica.progressRequests, s.replica.changed = s, make(chan struct{}, 1), make(chan struct{})
-	s.history.extensionSlot, s.updates.added = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.history.extensionSlot, s.history.extended = make(chan struct{}, 1), make(chan struct{})
+	s.updates.added, s.relayedUpdates.added = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.tenants.mirror, s.tenants.index = newBucketMirror(table.SwitchBucketCount, table.TopologyBucketCount), table.TenantIndex{}
 	s.switches.mirror, s.switches.entries, s.switches.failoverGroups = newBucketMirror(0, table.SwitchBucketCount), map[string]*pb.Switch{}, map[string][]string{}
 	if err := s.loadSwitches(ctx); err != nil && !errors.Is(err, ErrRestoreIncomplete) {
@@ -83,7 +86,7 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store
 	}
 	s.refreshUsage(ctx)
 	for _, run := range []func(context.Context){
-		s.followInventory, s.runInventoryWrites,
+		s.followInventory, s.runInventoryWrites, s.runUpdateRelay,
 		s.replica.run, s.batcher.run, s.runBarrier, s.runCheckpoints, s.runTagPrefetches, s.runUsageReadings, s.addMissingChecksums,
 	} {
 		s.goroutines.Go(func() { run(background) })

@@ -1365,6 +1365,8 @@ type ControllerHeartbeat struct {
 	Collectors []*CollectorStatus `protobuf:"bytes,6,rep,name=collectors,proto3" json:"collectors,omitempty"`
 	// Those with cpu_starved are here instead, so that a controller of 0.3.0 leaves them no trace that no other controller assigns to them.
 	StarvedCollectors []*CollectorStatus `protobuf:"bytes,160,rep,name=starved_collectors,json=starvedCollectors,proto3" json:"starved_collectors,omitempty"`
+	// Unset in release 0.3.0; see StoredInventory.omits_switch_addresses.
+	IgnoresSwitchAddresses bool `protobuf:"varint,180,opt,name=ignores_switch_addresses,json=ignoresSwitchAddresses,proto3" json:"ignores_switch_addresses,omitempty"`
 	// For how long some collector has been live without a break, as far as this controller knows. In nanoseconds. Absent in 0.2.0.
 	ServedDuration *int64 `protobuf:"varint,40,opt,name=served_duration,json=servedDuration,proto3,oneof" json:"served_duration,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1448,6 +1450,13 @@ func (x *ControllerHeartbeat) GetStarvedCollectors() []*CollectorStatus {
 		return x.StarvedCollectors
 	}
 	return nil
+}
+
+func (x *ControllerHeartbeat) GetIgnoresSwitchAddresses() bool {
+	if x != nil {
+		return x.IgnoresSwitchAddresses
+	}
+	return false
 }
 
 func (x *ControllerHeartbeat) GetServedDuration() int64 {
@@ -1569,7 +1578,7 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x1a\n" +
 	"\bduration\x18\x02 \x01(\x03R\bduration\x12\x17\n" +
 	"\ais_down\x18\x03 \x01(\bR\x06isDown\x128\n" +
-	"\x18reaching_collector_names\x18\x04 \x03(\tR\x16reachingCollectorNames\"\xe1\x02\n" +
+	"\x18reaching_collector_names\x18\x04 \x03(\tR\x16reachingCollectorNames\"\x9c\x03\n" +
 	"\x13ControllerHeartbeat\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -1579,7 +1588,8 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\n" +
 	"collectors\x18\x06 \x03(\v2\x1c.hoptrace.v1.CollectorStatusR\n" +
 	"collectors\x12L\n" +
-	"\x12starved_collectors\x18\xa0\x01 \x03(\v2\x1c.hoptrace.v1.CollectorStatusR\x11starvedCollectors\x12,\n" +
+	"\x12starved_collectors\x18\xa0\x01 \x03(\v2\x1c.hoptrace.v1.CollectorStatusR\x11starvedCollectors\x129\n" +
+	"\x18ignores_switch_addresses\x18\xb4\x01 \x01(\bR\x16ignoresSwitchAddresses\x12,\n" +
 	"\x0fserved_duration\x18( \x01(\x03H\x00R\x0eservedDuration\x88\x01\x01B\x12\n" +
 	"\x10_served_duration*m\n" +
 	"\fAddressOwner\x12\x1d\n" +

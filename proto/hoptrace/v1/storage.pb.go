@@ -534,8 +534,10 @@ type WritePart struct {
 	Heartbeat    *BackupValue `protobuf:"bytes,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	// The runs of controllers whose heartbeats are deleted.
 	ExpiredRunIds []uint64 `protobuf:"fixed64,5,rep,packed,name=expired_run_ids,json=expiredRunIds,proto3" json:"expired_run_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A part with these has nothing else. The answer has one byte for each: a store.relayOutcome.
+	InventoryUpdates []*RelayedUpdate `protobuf:"bytes,180,rep,name=inventory_updates,json=inventoryUpdates,proto3" json:"inventory_updates,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WritePart) Reset() {
@@ -603,6 +605,76 @@ func (x *WritePart) GetExpiredRunIds() []uint64 {
 	return nil
 }
 
+func (x *WritePart) GetInventoryUpdates() []*RelayedUpdate {
+	if x != nil {
+		return x.InventoryUpdates
+	}
+	return nil
+}
+
+// RelayedUpdate is an update of the inventory that its sender applies itself if it gets no answer.
+type RelayedUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// No write up to this revision has applied it.
+	SinceRevision int64 `protobuf:"varint,2,opt,name=since_revision,json=sinceRevision,proto3" json:"since_revision,omitempty"`
+	// An encoded UpdateInventoryRequest.
+	Request       []byte `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedUpdate) Reset() {
+	*x = RelayedUpdate{}
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedUpdate) ProtoMessage() {}
+
+func (x *RelayedUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedUpdate.ProtoReflect.Descriptor instead.
+func (*RelayedUpdate) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RelayedUpdate) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RelayedUpdate) GetSinceRevision() int64 {
+	if x != nil {
+		return x.SinceRevision
+	}
+	return 0
+}
+
+func (x *RelayedUpdate) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 type StoredCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Content:
@@ -619,7 +691,7 @@ type StoredCommand struct {
 
 func (x *StoredCommand) Reset() {
 	*x = StoredCommand{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +703,7 @@ func (x *StoredCommand) String() string {
 func (*StoredCommand) ProtoMessage() {}
 
 func (x *StoredCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +716,7 @@ func (x *StoredCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCommand.ProtoReflect.Descriptor instead.
 func (*StoredCommand) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredCommand) GetContent() isStoredCommand_Content {
@@ -750,7 +822,7 @@ type StoredCreation struct {
 
 func (x *StoredCreation) Reset() {
 	*x = StoredCreation{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +834,7 @@ func (x *StoredCreation) String() string {
 func (*StoredCreation) ProtoMessage() {}
 
 func (x *StoredCreation) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +847,7 @@ func (x *StoredCreation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCreation.ProtoReflect.Descriptor instead.
 func (*StoredCreation) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredCreation) GetTag() uint64 {
@@ -840,7 +912,7 @@ type StoredUpdate struct {
 
 func (x *StoredUpdate) Reset() {
 	*x = StoredUpdate{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +924,7 @@ func (x *StoredUpdate) String() string {
 func (*StoredUpdate) ProtoMessage() {}
 
 func (x *StoredUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +937,7 @@ func (x *StoredUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredUpdate.ProtoReflect.Descriptor instead.
 func (*StoredUpdate) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredUpdate) GetTag() uint64 {
@@ -941,7 +1013,7 @@ type StoredRemoval struct {
 
 func (x *StoredRemoval) Reset() {
 	*x = StoredRemoval{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1025,7 @@ func (x *StoredRemoval) String() string {
 func (*StoredRemoval) ProtoMessage() {}
 
 func (x *StoredRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1038,7 @@ func (x *StoredRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRemoval.ProtoReflect.Descriptor instead.
 func (*StoredRemoval) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredRemoval) GetTags() []uint64 {
@@ -989,7 +1061,7 @@ type StoredClosure struct {
 
 func (x *StoredClosure) Reset() {
 	*x = StoredClosure{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1073,7 @@ func (x *StoredClosure) String() string {
 func (*StoredClosure) ProtoMessage() {}
 
 func (x *StoredClosure) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1086,7 @@ func (x *StoredClosure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredClosure.ProtoReflect.Descriptor instead.
 func (*StoredClosure) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredClosure) GetIdempotencyHash() []byte {
@@ -1050,7 +1122,7 @@ type StoredCheckpoint struct {
 
 func (x *StoredCheckpoint) Reset() {
 	*x = StoredCheckpoint{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1134,7 @@ func (x *StoredCheckpoint) String() string {
 func (*StoredCheckpoint) ProtoMessage() {}
 
 func (x *StoredCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1147,7 @@ func (x *StoredCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCheckpoint.ProtoReflect.Descriptor instead.
 func (*StoredCheckpoint) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredCheckpoint) GetRevision() int64 {
@@ -1103,7 +1175,7 @@ type StoredRejections struct {
 
 func (x *StoredRejections) Reset() {
 	*x = StoredRejections{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1187,7 @@ func (x *StoredRejections) String() string {
 func (*StoredRejections) ProtoMessage() {}
 
 func (x *StoredRejections) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1200,7 @@ func (x *StoredRejections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRejections.ProtoReflect.Descriptor instead.
 func (*StoredRejections) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredRejections) GetRevision() int64 {
@@ -1159,14 +1231,16 @@ type StoredInventory struct {
 	// Random; it is part of the keys of the buckets.
 	Generation uint64 `protobuf:"fixed64,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Describes this write if its write_id is that of the head. An import has none, and release 0.3.0 keeps an earlier one.
-	Change        *StoredInventoryChange `protobuf:"bytes,180,opt,name=change,proto3" json:"change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Change *StoredInventoryChange `protobuf:"bytes,180,opt,name=change,proto3" json:"change,omitempty"`
+	// Updates no longer maintain the records of addresses by switch, because no controller of release 0.3.0 is left to read them.
+	OmitsSwitchAddresses bool `protobuf:"varint,181,opt,name=omits_switch_addresses,json=omitsSwitchAddresses,proto3" json:"omits_switch_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoredInventory) Reset() {
 	*x = StoredInventory{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1252,7 @@ func (x *StoredInventory) String() string {
 func (*StoredInventory) ProtoMessage() {}
 
 func (x *StoredInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1265,7 @@ func (x *StoredInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredInventory.ProtoReflect.Descriptor instead.
 func (*StoredInventory) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredInventory) GetSwitchCount() int64 {
@@ -1250,6 +1324,13 @@ func (x *StoredInventory) GetChange() *StoredInventoryChange {
 	return nil
 }
 
+func (x *StoredInventory) GetOmitsSwitchAddresses() bool {
+	if x != nil {
+		return x.OmitsSwitchAddresses
+	}
+	return false
+}
+
 // StoredInventoryChange lets a controller keep what it has cached or checked, as far as a write has not touched it.
 type StoredInventoryChange struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1266,7 +1347,7 @@ type StoredInventoryChange struct {
 
 func (x *StoredInventoryChange) Reset() {
 	*x = StoredInventoryChange{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1359,7 @@ func (x *StoredInventoryChange) String() string {
 func (*StoredInventoryChange) ProtoMessage() {}
 
 func (x *StoredInventoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1372,7 @@ func (x *StoredInventoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredInventoryChange.ProtoReflect.Descriptor instead.
 func (*StoredInventoryChange) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredInventoryChange) GetWriteId() uint64 {
@@ -1350,7 +1431,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1443,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1456,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupRecord) GetContent() isBackupRecord_Content {
@@ -1519,7 +1600,7 @@ type BackupTrace struct {
 
 func (x *BackupTrace) Reset() {
 	*x = BackupTrace{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1612,7 @@ func (x *BackupTrace) String() string {
 func (*BackupTrace) ProtoMessage() {}
 
 func (x *BackupTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1625,7 @@ func (x *BackupTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTrace.ProtoReflect.Descriptor instead.
 func (*BackupTrace) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{18}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupTrace) GetTag() uint64 {
@@ -1585,7 +1666,7 @@ type BackupValue struct {
 
 func (x *BackupValue) Reset() {
 	*x = BackupValue{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1678,7 @@ func (x *BackupValue) String() string {
 func (*BackupValue) ProtoMessage() {}
 
 func (x *BackupValue) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1691,7 @@ func (x *BackupValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupValue.ProtoReflect.Descriptor instead.
 func (*BackupValue) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{19}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BackupValue) GetKey() []byte {
@@ -1646,7 +1727,7 @@ type BackupArchive struct {
 
 func (x *BackupArchive) Reset() {
 	*x = BackupArchive{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1739,7 @@ func (x *BackupArchive) String() string {
 func (*BackupArchive) ProtoMessage() {}
 
 func (x *BackupArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1752,7 @@ func (x *BackupArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupArchive.ProtoReflect.Descriptor instead.
 func (*BackupArchive) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{20}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackupArchive) GetHead() *ArchiveHead {
@@ -1729,7 +1810,7 @@ type BackupArchivedTrace struct {
 
 func (x *BackupArchivedTrace) Reset() {
 	*x = BackupArchivedTrace{}
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[21]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1822,7 @@ func (x *BackupArchivedTrace) String() string {
 func (*BackupArchivedTrace) ProtoMessage() {}
 
 func (x *BackupArchivedTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_storage_proto_msgTypes[21]
+	mi := &file_hoptrace_v1_storage_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1835,7 @@ func (x *BackupArchivedTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupArchivedTrace.ProtoReflect.Descriptor instead.
 func (*BackupArchivedTrace) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{21}
+	return file_hoptrace_v1_storage_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackupArchivedTrace) GetTrace() *ArchivedTrace {
@@ -1820,14 +1901,19 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\x11StoredLateRecords\x12;\n" +
 	"\flate_records\x18\x01 \x03(\v2\x18.hoptrace.v1.LateRecordsR\vlateRecords\"E\n" +
 	"\vStoredBatch\x126\n" +
-	"\bcommands\x18\x01 \x03(\v2\x1a.hoptrace.v1.StoredCommandR\bcommands\"\xcb\x01\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1a.hoptrace.v1.StoredCommandR\bcommands\"\x95\x02\n" +
 	"\tWritePart\x12\x1a\n" +
 	"\bcommands\x18\x01 \x01(\fR\bcommands\x12\x1d\n" +
 	"\n" +
 	"tag_spaces\x18\x02 \x03(\fR\ttagSpaces\x12#\n" +
 	"\rremoved_limit\x18\x03 \x01(\fR\fremovedLimit\x126\n" +
 	"\theartbeat\x18\x04 \x01(\v2\x18.hoptrace.v1.BackupValueR\theartbeat\x12&\n" +
-	"\x0fexpired_run_ids\x18\x05 \x03(\x06R\rexpiredRunIds\"\xa3\x02\n" +
+	"\x0fexpired_run_ids\x18\x05 \x03(\x06R\rexpiredRunIds\x12H\n" +
+	"\x11inventory_updates\x18\xb4\x01 \x03(\v2\x1a.hoptrace.v1.RelayedUpdateR\x10inventoryUpdates\"`\n" +
+	"\rRelayedUpdate\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
+	"\x0esince_revision\x18\x02 \x01(\x03R\rsinceRevision\x12\x18\n" +
+	"\arequest\x18\x03 \x01(\fR\arequest\"\xa3\x02\n" +
 	"\rStoredCommand\x129\n" +
 	"\bcreation\x18\x01 \x01(\v2\x1b.hoptrace.v1.StoredCreationH\x00R\bcreation\x123\n" +
 	"\x06update\x18\x02 \x01(\v2\x19.hoptrace.v1.StoredUpdateH\x00R\x06update\x126\n" +
@@ -1865,7 +1951,7 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"rejections\"F\n" +
 	"\x10StoredRejections\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x16\n" +
-	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xaa\x02\n" +
+	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xe1\x02\n" +
 	"\x0fStoredInventory\x12!\n" +
 	"\fswitch_count\x18\x01 \x01(\x03R\vswitchCount\x12#\n" +
 	"\rnetwork_count\x18\x02 \x01(\x03R\fnetworkCount\x12\x19\n" +
@@ -1877,7 +1963,8 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\a \x01(\x06R\n" +
 	"generation\x12;\n" +
-	"\x06change\x18\xb4\x01 \x01(\v2\".hoptrace.v1.StoredInventoryChangeR\x06change\"\xb8\x01\n" +
+	"\x06change\x18\xb4\x01 \x01(\v2\".hoptrace.v1.StoredInventoryChangeR\x06change\x125\n" +
+	"\x16omits_switch_addresses\x18\xb5\x01 \x01(\bR\x14omitsSwitchAddresses\"\xb8\x01\n" +
 	"\x15StoredInventoryChange\x12\x19\n" +
 	"\bwrite_id\x18\x01 \x01(\x06R\awriteId\x12*\n" +
 	"\x11previous_write_id\x18\x02 \x01(\x06R\x0fpreviousWriteId\x12\x1d\n" +
@@ -1929,7 +2016,7 @@ func file_hoptrace_v1_storage_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_storage_proto_rawDescData
 }
 
-var file_hoptrace_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_hoptrace_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_hoptrace_v1_storage_proto_goTypes = []any{
 	(*StoredTagSpace)(nil),        // 0: hoptrace.v1.StoredTagSpace
 	(*StoredTagRange)(nil),        // 1: hoptrace.v1.StoredTagRange
@@ -1939,65 +2026,67 @@ var file_hoptrace_v1_storage_proto_goTypes = []any{
 	(*StoredLateRecords)(nil),     // 5: hoptrace.v1.StoredLateRecords
 	(*StoredBatch)(nil),           // 6: hoptrace.v1.StoredBatch
 	(*WritePart)(nil),             // 7: hoptrace.v1.WritePart
-	(*StoredCommand)(nil),         // 8: hoptrace.v1.StoredCommand
-	(*StoredCreation)(nil),        // 9: hoptrace.v1.StoredCreation
-	(*StoredUpdate)(nil),          // 10: hoptrace.v1.StoredUpdate
-	(*StoredRemoval)(nil),         // 11: hoptrace.v1.StoredRemoval
-	(*StoredClosure)(nil),         // 12: hoptrace.v1.StoredClosure
-	(*StoredCheckpoint)(nil),      // 13: hoptrace.v1.StoredCheckpoint
-	(*StoredRejections)(nil),      // 14: hoptrace.v1.StoredRejections
-	(*StoredInventory)(nil),       // 15: hoptrace.v1.StoredInventory
-	(*StoredInventoryChange)(nil), // 16: hoptrace.v1.StoredInventoryChange
-	(*BackupRecord)(nil),          // 17: hoptrace.v1.BackupRecord
-	(*BackupTrace)(nil),           // 18: hoptrace.v1.BackupTrace
-	(*BackupValue)(nil),           // 19: hoptrace.v1.BackupValue
-	(*BackupArchive)(nil),         // 20: hoptrace.v1.BackupArchive
-	(*BackupArchivedTrace)(nil),   // 21: hoptrace.v1.BackupArchivedTrace
-	(*TraceRequest)(nil),          // 22: hoptrace.v1.TraceRequest
-	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
-	(*TraceState)(nil),            // 24: hoptrace.v1.TraceState
-	(*RuleOwner)(nil),             // 25: hoptrace.v1.RuleOwner
-	(*LateRecords)(nil),           // 26: hoptrace.v1.LateRecords
-	(*ArchiveHead)(nil),           // 27: hoptrace.v1.ArchiveHead
-	(*ArchivedTrace)(nil),         // 28: hoptrace.v1.ArchivedTrace
-	(*ArchivedEvidence)(nil),      // 29: hoptrace.v1.ArchivedEvidence
+	(*RelayedUpdate)(nil),         // 8: hoptrace.v1.RelayedUpdate
+	(*StoredCommand)(nil),         // 9: hoptrace.v1.StoredCommand
+	(*StoredCreation)(nil),        // 10: hoptrace.v1.StoredCreation
+	(*StoredUpdate)(nil),          // 11: hoptrace.v1.StoredUpdate
+	(*StoredRemoval)(nil),         // 12: hoptrace.v1.StoredRemoval
+	(*StoredClosure)(nil),         // 13: hoptrace.v1.StoredClosure
+	(*StoredCheckpoint)(nil),      // 14: hoptrace.v1.StoredCheckpoint
+	(*StoredRejections)(nil),      // 15: hoptrace.v1.StoredRejections
+	(*StoredInventory)(nil),       // 16: hoptrace.v1.StoredInventory
+	(*StoredInventoryChange)(nil), // 17: hoptrace.v1.StoredInventoryChange
+	(*BackupRecord)(nil),          // 18: hoptrace.v1.BackupRecord
+	(*BackupTrace)(nil),           // 19: hoptrace.v1.BackupTrace
+	(*BackupValue)(nil),           // 20: hoptrace.v1.BackupValue
+	(*BackupArchive)(nil),         // 21: hoptrace.v1.BackupArchive
+	(*BackupArchivedTrace)(nil),   // 22: hoptrace.v1.BackupArchivedTrace
+	(*TraceRequest)(nil),          // 23: hoptrace.v1.TraceRequest
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
+	(*TraceState)(nil),            // 25: hoptrace.v1.TraceState
+	(*RuleOwner)(nil),             // 26: hoptrace.v1.RuleOwner
+	(*LateRecords)(nil),           // 27: hoptrace.v1.LateRecords
+	(*ArchiveHead)(nil),           // 28: hoptrace.v1.ArchiveHead
+	(*ArchivedTrace)(nil),         // 29: hoptrace.v1.ArchivedTrace
+	(*ArchivedEvidence)(nil),      // 30: hoptrace.v1.ArchivedEvidence
 }
 var file_hoptrace_v1_storage_proto_depIdxs = []int32{
 	1,  // 0: hoptrace.v1.StoredTagSpace.earlier_ranges:type_name -> hoptrace.v1.StoredTagRange
-	22, // 1: hoptrace.v1.StoredTrace.request:type_name -> hoptrace.v1.TraceRequest
-	23, // 2: hoptrace.v1.StoredTrace.submit_time:type_name -> google.protobuf.Timestamp
-	24, // 3: hoptrace.v1.StoredActiveTrace.state:type_name -> hoptrace.v1.TraceState
-	23, // 4: hoptrace.v1.StoredVerdict.verdict_time:type_name -> google.protobuf.Timestamp
-	25, // 5: hoptrace.v1.StoredVerdict.rule_owners:type_name -> hoptrace.v1.RuleOwner
-	26, // 6: hoptrace.v1.StoredLateRecords.late_records:type_name -> hoptrace.v1.LateRecords
-	8,  // 7: hoptrace.v1.StoredBatch.commands:type_name -> hoptrace.v1.StoredCommand
-	19, // 8: hoptrace.v1.WritePart.heartbeat:type_name -> hoptrace.v1.BackupValue
-	9,  // 9: hoptrace.v1.StoredCommand.creation:type_name -> hoptrace.v1.StoredCreation
-	10, // 10: hoptrace.v1.StoredCommand.update:type_name -> hoptrace.v1.StoredUpdate
-	11, // 11: hoptrace.v1.StoredCommand.removal:type_name -> hoptrace.v1.StoredRemoval
-	12, // 12: hoptrace.v1.StoredCommand.closure:type_name -> hoptrace.v1.StoredClosure
-	3,  // 13: hoptrace.v1.StoredCreation.active:type_name -> hoptrace.v1.StoredActiveTrace
-	24, // 14: hoptrace.v1.StoredUpdate.state:type_name -> hoptrace.v1.TraceState
-	19, // 15: hoptrace.v1.StoredUpdate.values:type_name -> hoptrace.v1.BackupValue
-	14, // 16: hoptrace.v1.StoredCheckpoint.rejections:type_name -> hoptrace.v1.StoredRejections
-	16, // 17: hoptrace.v1.StoredInventory.change:type_name -> hoptrace.v1.StoredInventoryChange
-	0,  // 18: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
-	18, // 19: hoptrace.v1.BackupRecord.trace:type_name -> hoptrace.v1.BackupTrace
-	19, // 20: hoptrace.v1.BackupRecord.value:type_name -> hoptrace.v1.BackupValue
-	15, // 21: hoptrace.v1.BackupRecord.inventory:type_name -> hoptrace.v1.StoredInventory
-	20, // 22: hoptrace.v1.BackupRecord.archive:type_name -> hoptrace.v1.BackupArchive
-	21, // 23: hoptrace.v1.BackupRecord.archived:type_name -> hoptrace.v1.BackupArchivedTrace
-	2,  // 24: hoptrace.v1.BackupTrace.trace:type_name -> hoptrace.v1.StoredTrace
-	4,  // 25: hoptrace.v1.BackupTrace.verdict:type_name -> hoptrace.v1.StoredVerdict
-	3,  // 26: hoptrace.v1.BackupTrace.active:type_name -> hoptrace.v1.StoredActiveTrace
-	27, // 27: hoptrace.v1.BackupArchive.head:type_name -> hoptrace.v1.ArchiveHead
-	28, // 28: hoptrace.v1.BackupArchivedTrace.trace:type_name -> hoptrace.v1.ArchivedTrace
-	29, // 29: hoptrace.v1.BackupArchivedTrace.evidence:type_name -> hoptrace.v1.ArchivedEvidence
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	23, // 1: hoptrace.v1.StoredTrace.request:type_name -> hoptrace.v1.TraceRequest
+	24, // 2: hoptrace.v1.StoredTrace.submit_time:type_name -> google.protobuf.Timestamp
+	25, // 3: hoptrace.v1.StoredActiveTrace.state:type_name -> hoptrace.v1.TraceState
+	24, // 4: hoptrace.v1.StoredVerdict.verdict_time:type_name -> google.protobuf.Timestamp
+	26, // 5: hoptrace.v1.StoredVerdict.rule_owners:type_name -> hoptrace.v1.RuleOwner
+	27, // 6: hoptrace.v1.StoredLateRecords.late_records:type_name -> hoptrace.v1.LateRecords
+	9,  // 7: hoptrace.v1.StoredBatch.commands:type_name -> hoptrace.v1.StoredCommand
+	20, // 8: hoptrace.v1.WritePart.heartbeat:type_name -> hoptrace.v1.BackupValue
+	8,  // 9: hoptrace.v1.WritePart.inventory_updates:type_name -> hoptrace.v1.RelayedUpdate
+	10, // 10: hoptrace.v1.StoredCommand.creation:type_name -> hoptrace.v1.StoredCreation
+	11, // 11: hoptrace.v1.StoredCommand.update:type_name -> hoptrace.v1.StoredUpdate
+	12, // 12: hoptrace.v1.StoredCommand.removal:type_name -> hoptrace.v1.StoredRemoval
+	13, // 13: hoptrace.v1.StoredCommand.closure:type_name -> hoptrace.v1.StoredClosure
+	3,  // 14: hoptrace.v1.StoredCreation.active:type_name -> hoptrace.v1.StoredActiveTrace
+	25, // 15: hoptrace.v1.StoredUpdate.state:type_name -> hoptrace.v1.TraceState
+	20, // 16: hoptrace.v1.StoredUpdate.values:type_name -> hoptrace.v1.BackupValue
+	15, // 17: hoptrace.v1.StoredCheckpoint.rejections:type_name -> hoptrace.v1.StoredRejections
+	17, // 18: hoptrace.v1.StoredInventory.change:type_name -> hoptrace.v1.StoredInventoryChange
+	0,  // 19: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
+	19, // 20: hoptrace.v1.BackupRecord.trace:type_name -> hoptrace.v1.BackupTrace
+	20, // 21: hoptrace.v1.BackupRecord.value:type_name -> hoptrace.v1.BackupValue
+	16, // 22: hoptrace.v1.BackupRecord.inventory:type_name -> hoptrace.v1.StoredInventory
+	21, // 23: hoptrace.v1.BackupRecord.archive:type_name -> hoptrace.v1.BackupArchive
+	22, // 24: hoptrace.v1.BackupRecord.archived:type_name -> hoptrace.v1.BackupArchivedTrace
+	2,  // 25: hoptrace.v1.BackupTrace.trace:type_name -> hoptrace.v1.StoredTrace
+	4,  // 26: hoptrace.v1.BackupTrace.verdict:type_name -> hoptrace.v1.StoredVerdict
+	3,  // 27: hoptrace.v1.BackupTrace.active:type_name -> hoptrace.v1.StoredActiveTrace
+	28, // 28: hoptrace.v1.BackupArchive.head:type_name -> hoptrace.v1.ArchiveHead
+	29, // 29: hoptrace.v1.BackupArchivedTrace.trace:type_name -> hoptrace.v1.ArchivedTrace
+	30, // 30: hoptrace.v1.BackupArchivedTrace.evidence:type_name -> hoptrace.v1.ArchivedEvidence
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_storage_proto_init() }
@@ -2008,14 +2097,14 @@ func file_hoptrace_v1_storage_proto_init() {
 	file_hoptrace_v1_api_proto_init()
 	file_hoptrace_v1_archive_proto_init()
 	file_hoptrace_v1_collector_proto_init()
-	file_hoptrace_v1_storage_proto_msgTypes[8].OneofWrappers = []any{
+	file_hoptrace_v1_storage_proto_msgTypes[9].OneofWrappers = []any{
 		(*StoredCommand_Creation)(nil),
 		(*StoredCommand_Update)(nil),
 		(*StoredCommand_Removal)(nil),
 		(*StoredCommand_Closure)(nil),
 		(*StoredCommand_ClosureExpiry)(nil),
 	}
-	file_hoptrace_v1_storage_proto_msgTypes[17].OneofWrappers = []any{
+	file_hoptrace_v1_storage_proto_msgTypes[18].OneofWrappers = []any{
 		(*BackupRecord_TagSpace)(nil),
 		(*BackupRecord_Trace)(nil),
 		(*BackupRecord_Value)(nil),
@@ -2024,14 +2113,14 @@ func file_hoptrace_v1_storage_proto_init() {
 		(*BackupRecord_Archive)(nil),
 		(*BackupRecord_Archived)(nil),
 	}
-	file_hoptrace_v1_storage_proto_msgTypes[21].OneofWrappers = []any{}
+	file_hoptrace_v1_storage_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_storage_proto_rawDesc), len(file_hoptrace_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -68,10 +68,13 @@ func computeAddressKey(networkID, address string) addressKey {
 }
 
 // iterateAddressKeys yields each key of nic in addressTable, with its address.
-func iterateAddressKeys(nic *pb.NIC) iter.Seq2[addressKey, string] {
+func iterateAddressKeys(nic *pb.NIC, omitsSwitchScope bool) iter.Seq2[addressKey, string] {
 	return func(yield func(addressKey, string) bool) {
 		for _, address := range nic.GetAddresses() {
-			if !yield(computeAddressKey(nic.GetNetworkId(), address), address) || !yield(computeAddressKey(switchScopePrefix+nic.GetSwitchId(), address), address) {
+			if !yield(computeAddressKey(nic.GetNetworkId(), address), address) {
+				return
+			}
+			if !omitsSwitchScope && !yield(computeAddressKey(switchScopePrefix+nic.GetSwitchId(), address), address) {
 				return
 			}
 		}
@@ -101,4 +104,12 @@ func iterateRecords(bucket []byte) iter.Seq2[[]byte, []byte] {
 			rest = rest[keySize+valueSize:]
 		}
 	}
+}
+
+// EstimateStoredBytes returns about the compressed size of bucket, which has id. The hashes of addresses hardly compress.
+func EstimateStoredBytes(id BucketID, bucket []byte) int {
+	if id >= addressTable.firstBucket && id < vmTable.firstBucket {
+		return len(bucket)
+	}
+	return len(bucket) * 2 / 5
 }

@@ -128,7 +128,7 @@ func (b *Builder) addNIC(entry *pb.NIC) error {
 	b.counts.NICCount++
 	b.switchScopeBytes += len(entry.GetAddresses()) * addressRecordBytes
 	vmBucket := vmTable.locateKey(entry.GetVm())
-	for key := range iterateAddressKeys(entry) {
+	for key := range iterateAddressKeys(entry, false) {
 		if err := b.addRecord(key.bucket, entry.GetVm(), string(key.fingerprint[:]), encodeBucketID(vmBucket)); err != nil {
 			return err
 		}

@@ -41,6 +41,10 @@ func (c *Change) Add(later Change) {
 	c.Subjects = append(c.Subjects, later.Subjects...)
 }
 
+// OmitSwitchAddresses makes PrepareUpdate leave the records under switchScopePrefix as they are. They are two thirds of what a
+// migration rewrites.
+func (v *View) OmitSwitchAddresses() { v.omitsSwitchScope = true }
+
 // ApplyChange makes v show a result of PrepareUpdate. ListNetworkIDs and scans of v do not see it.
 func (v *View) ApplyChange(change Change) { maps.Copy(v.buckets, change.Buckets) }
 
@@ -100,7 +104,9 @@ func (v *View) PrepareUpdate(ctx context.Context, put, remove *pb.InventoryEntri
 }
 
 func (v *View) newEditor() *editor {
-	return &editor{View: NewView(viewSource{v.source, v}), change: Change{Buckets: map[BucketID][]byte{}}, addressEdits: map[addressRecord]addressEdit{}}
+	own := NewView(viewSource{v.source, v})
+	own.omitsSwitchScope = v.omitsSwitchScope
+	return &editor{View: own, change: Change{Buckets: map[BucketID][]byte{}}, addressEdits: map[addressRecord]addressEdit{}}
 }
 
 func (e *editor) editEntries(ctx context.Context, put, remove *pb.InventoryEntries) (Change, error) {
@@ -119,7 +125,7 @@ func (e *editor) editEntries(ctx context.Context, put, remove *pb.InventoryEntri
 // editAddresses notes that the records of nic are added, with an addedCount of 1, or removed, with -1.
 func (e *editor) editAddresses(nic *pb.NIC, addedCount int) {
 	e.change.Subjects = append(e.change.Subjects, HashVM(nic.GetVm()))
-	for key, address := range iterateAddressKeys(nic) {
+	for key, address := range iterateAddressKeys(nic, e.omitsSwitchScope) {
 		record := addressRecord{key, vmTable.locateKey(nic.GetVm())}
 		e.addressEdits[record] = addressEdit{e.addressEdits[record].addedCount + addedCount, address, inventory.FormatPortName(nic)}
 	}

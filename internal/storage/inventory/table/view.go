@@ -20,7 +20,8 @@ type View struct {
 	source  BucketSource
 	buckets map[BucketID][]byte
 	// tenants is nil unless RestrictToTenants has set it.
-	tenants []string
+	tenants          []string
+	omitsSwitchScope bool
 }
 
 // BucketSource reads the buckets of one version of an inventory. An absent bucket is empty.

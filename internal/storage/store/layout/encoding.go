@@ -34,7 +34,7 @@ var (
 // Compress returns a Zstandard frame of data.
 func Compress(data []byte) []byte { return getEncoder().EncodeAll(data, nil) }
 
-// CompressBatch is Compress for an entry of the log, which leaves etcd within seconds.
+// CompressBatch is Compress for a value that a client waits for: an entry of the log, or an updated bucket.
 func CompressBatch(data []byte) []byte {
 	return getMessageEncoder().EncodeAll(data, make([]byte, 0, len(data)/2+64))
 }
