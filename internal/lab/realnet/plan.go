@@ -66,7 +66,7 @@ func (n *Network) ListTraces(startTime time.Duration) []*topology.Trace {
 			}
 			traces = append(traces, &topology.Trace{
 				Name: f.name, Request: request, SubmitTime: startTime + t.Start + faultLeadTime + time.Duration(index)*t.Trace.Interval,
-				Flow: &topology.Flow{Name: f.name, Group: group, Traffic: []traffic.Flow{nominal}, Paths: n.listPaths(t, nominal.Reply)},
+				Flow: &topology.Flow{Name: f.name, Tenant: t.Name, Group: group, Traffic: []traffic.Flow{nominal}, Paths: n.listPaths(t, nominal.Reply)},
 			})
 		}
 	}

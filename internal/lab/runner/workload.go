@@ -85,7 +85,7 @@ func newWorkload(lab *Lab, onVerdict func(*topology.Trace, *pb.Trace)) (*workloa
 		lab.judgedTraces, w.traceIDs = append(lab.judgedTraces, planned), append(w.traceIDs, "")
 		lab.history.Traces = append(lab.history.Traces, &history.Trace{
 			Name: planned.Name, IdempotencyKey: client.NewIdempotencyKey(), Request: planned.BuildRequest(),
-			Groups: planned.Flow.ReportGroups, Tenant: planned.Flow.Tenant(),
+			Groups: planned.Flow.ReportGroups, Tenant: planned.Flow.Tenant,
 			Flows: planned.Flow.Traffic, Paths: planned.Flow.Paths, StaleInventory: planned.StaleInventory,
 		})
 	}

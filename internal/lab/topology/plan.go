@@ -61,6 +61,7 @@ type Switch struct {
 type Flow struct {
 	// Name is the name of the group, followed by a number if the group has several flows.
 	Name    string
+	Tenant  string
 	Group   *scenario.FlowGroup
 	Arrival time.Duration
 	// Traffic has one element, and one more for each migration of the source VM.
@@ -160,9 +161,6 @@ func (p *Plan) OmitGroup(name string) error {
 	return nil
 }
 
-// Tenant returns the name of the flow's tenant.
-func (f *Flow) Tenant() string { return f.route.network.tenant }
-
 // Shift moves every time of p later by offset, except that a fault that is active from 0 stays so.
 func (p *Plan) Shift(offset time.Duration) {
 	for _, shifted := range p.Flows {
@@ -222,6 +220,7 @@ func (p *Plan) compileFlow(added *Flow) error {
 	group := added.Group
 	path := drawWeighted(p.random, group.PathMix, func(choice scenario.WeightedPath) float64 { return choice.Weight }).Path
 	added.route = p.drawRoute(group, path, added.Arrival)
+	added.Tenant = added.route.network.tenant
 	added.Traffic = []traffic.Flow{p.buildTraffic(added)}
 	added.Request = buildRequest(added)
 	for switchID, tables := range added.route.buildTables(added.Traffic[0].ID) {
