@@ -112,7 +112,7 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	if err != nil {
 		return nil, false, err
 	}
-	defer func() { c.submissions.endWrite(from, time.Since(startTime)) }()
+	defer func() { c.submissions.endWrite(time.Now(), from, time.Since(startTime)) }()
 	reserved, err := c.store.ReserveTag(ctx)
 	if err != nil {
 		return nil, false, err

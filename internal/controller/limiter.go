@@ -67,6 +67,7 @@ type submissionLimiter struct {
 	// acquired has the submissions from acquire on, and writing those of them whose tenant is known.
 	acquired, writing pendingCounts
 	limit             float64
+	batchLimit        batchLimit
 	// burstEnd is the end of the latest burst, and excessTime when the limit of light tenants was last exceeded.
 	burstEnd, excessTime time.Time
 }
@@ -98,7 +99,11 @@ func (l *submissionLimiter) acquire(now time.Time, from submitter) error {
 func (l *submissionLimiter) beginWrite(from submitter, isHeavyTenant bool) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if rivalCount, isExempt := l.writing.countRivals(from); isHeavyTenant && !isExempt && rivalCount >= int(l.limit) {
+	limit := int(l.limit)
+	if from.isBatch {
+		limit = min(limit, l.batchLimit.getCount())
+	}
+	if rivalCount, isExempt := l.writing.countRivals(from); isHeavyTenant && !isExempt && rivalCount >= limit {
 		return newPendingError(rivalCount)
 	}
 	l.writing.add(from, 1)
@@ -116,9 +121,10 @@ func (l *submissionLimiter) release(from submitter) {
 }
 
 // endWrite adjusts the limit by the latency of the submission.
-func (l *submissionLimiter) endWrite(from submitter, latency time.Duration) {
+func (l *submissionLimiter) endWrite(now time.Time, from submitter, latency time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.batchLimit.noteLatency(now, latency, l.writing.totalCount)
 	l.writing.add(from, -1)
 	if latency > targetSubmissionLatency {
 		l.limit = max(l.limit-limitDecrement, minSubmissionCount)

@@ -32,7 +32,7 @@ func TestSubmissionLimitFollowsLatency(t *testing.T) {
 		}
 		for range admittedCount {
 			limiter.release(from)
-			limiter.endWrite(from, latency)
+			limiter.endWrite(time.Now(), from, latency)
 		}
 	}
 	if admittedCount != maxSubmissionCount {
@@ -94,5 +94,24 @@ func TestTenantBelowOnePercentIsNeverHeavy(t *testing.T) {
 	}
 	if missedCount > 10 {
 		t.Errorf("seed %d: the heavy tenant was light for %d submissions, expected at most 10", seed, missedCount)
+	}
+}
+
+func TestBatchLimitFallsWithQueueingAndNotWithASlowStore(t *testing.T) {
+	for name, test := range map[string]struct {
+		storeLatency, queueingTime time.Duration
+		minCount, maxCount         int
+	}{
+		"saturated processor": {10 * time.Millisecond, 10 * time.Millisecond, minBatchCount, 20},
+		"slow disk":           {400 * time.Millisecond, 0, maxSubmissionCount, maxSubmissionCount},
+	} {
+		var limit batchLimit
+		limit.noteLatency(time.Now(), test.storeLatency, 1)
+		for range 1000 {
+			limit.noteLatency(time.Now(), test.storeLatency+time.Duration(limit.getCount())*test.queueingTime, limit.getCount())
+		}
+		if count := limit.getCount(); count < test.minCount || count > test.maxCount {
+			t.Errorf("%s: limit = %d, expected %d to %d", name, count, test.minCount, test.maxCount)
+		}
 	}
 }
