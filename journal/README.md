@@ -63,6 +63,9 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [commit-service](commit-service.md) | Collectors propose, and controllers check and commit | Collectors have no access to etcd, and see only their own traces |
 | [takeover-age](takeover-age.md) | The median of the controllers' clocks stamps a trace, and a monotonic clock ages it | Replaced the collectors' estimate, which ended traces 38 s early under a wrong clock |
 | [switch-health](switch-health.md) | Controllers merge the collectors' reports of unreachable switches in memory | A trace no longer waits out its deadline behind a dead router |
+| [dead-switches](dead-switches.md) | One rate of redials for the fleet, outages for two collectors, a zone as one switch, heartbeats | The wait behind a dead zone fell from 60 to 10 s |
+| [slow-collectors](slow-collectors.md) | A lagging collector measures its share of a core | With 2% of one, the longest wait fell from 55 to 4.2 s |
+| [mark-budget](mark-budget.md) | Traces reserve their rates along their paths, and batch traces pause without room | A gateway stays within its budget, with the same verdicts |
 | [collector-cost](collector-cost.md) | Fewer messages, one event loop, and admission of whole traces | Cost follows the number of messages, not their size |
 | [collector-variants](collector-variants.md) | Reused memory, resumed TLS sessions and a smaller heap goal | 7 to 10% less CPU time, part of it spent on a quarter less memory. About 7 ms a trace remain, against a goal of 2.5 |
 | [backlog-drain](backlog-drain.md) | Fetch and judge a backlog once, behind new traces | Affected excess p99 from about 7 to 2 s at a third of the size; `late-records` became slower |
@@ -94,6 +97,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 |---|---|---|
 | [overload](overload.md) | The client says what it knows of its earlier attempts | Refusals are true, and take about 1 ms at the median. Retries are spread, after a collapse |
 | [fair-admission](fair-admission.md) | A caller leaves `sqrt(own count * limit) / 16` slots free | One caller gets 94%, and competing callers converge on equal shares |
+| [classes](classes.md) | Interactive traces go first at every stage, and heavy tenants are refused first | Beside a flood, an interactive trace waits 0.8 s instead of 6 |
 | [request-limits](request-limits.md) | Check the role before decoding, count elements, and share streams | Refused requests that took 1,273 MiB now take 40 |
 | [import-guards](import-guards.md) | Refuse a removal of over 10%, and a column that resembles a field | A truncated file no longer empties the inventory |
 | [tls-choices](tls-choices.md) | P-256 keys, X25519 to agents, and peers verified by role and name | About 1 ms a handshake. commit-service replaces its filter on collectors' writes |
