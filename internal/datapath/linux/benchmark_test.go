@@ -46,23 +46,38 @@ type cost map[string]float64
 // machines would run 6.
 func BenchmarkPath(b *testing.B) {
 	requireLinuxHost(b, "iperf3", "ping")
-	hosts := startPair(b)
-	_, err := hosts[1].guest.StartLogged(os.DevNull, nil, "iperf3", "--server", "--port", fmt.Sprint(iperfPort))
-	requireSuccess(b, err)
-	client, server, tuple := connectGuests(b, hosts, flow.UDP)
-	clientSocket, serverSocket, payload := detachSocket(b, client), detachSocket(b, server), make([]byte, 64)
-	// The whole path runs in the sender's system call, so the packet has arrived when that returns.
-	sendPacket := func() {
+	b.Run("Geneve", func(b *testing.B) {
+		measureModes(b, startPair(b), offMode, emptyMode, idleMode, unarmedMode, otherFlowMode, tracingMode)
+	})
+	// Here each mark is compact, and the underlay segments every buffer.
+	b.Run("VXLAN", func(b *testing.B) {
+		measureModes(b, buildOverlay(b, overlayConfig{}).getEnds(), offMode, idleMode, tracingMode)
+	})
+}
+
+// newSender returns a function that sends size bytes from the first guest, and returns when the second has read them. The whole path
+// runs in the sender's system call.
+func newSender(b *testing.B, client, server net.Conn, size int) func() {
+	clientSocket, serverSocket, payload := detachSocket(b, client), detachSocket(b, server), make([]byte, size)
+	return func() {
 		_, writeError := unix.Write(clientSocket, payload)
-		if _, err := unix.Read(serverSocket, payload); err != nil || writeError != nil {
+		if _, _, err := unix.Recvfrom(serverSocket, payload, unix.MSG_WAITALL); err != nil || writeError != nil {
 			b.Fatal(writeError, err)
 		}
 	}
-	modes, costs := []string{offMode, emptyMode, idleMode, unarmedMode, otherFlowMode, tracingMode}, map[string][]cost{}
+}
+
+func measureModes(b *testing.B, hosts [2]*pairedHost, modes ...string) {
+	_, err := hosts[1].guest.StartLogged(os.DevNull, nil, "iperf3", "--server", "--port", fmt.Sprint(iperfPort))
+	requireSuccess(b, err)
+	client, server, tuple := connectGuests(b, hosts, flow.UDP)
+	sendPacket := newSender(b, client, server, 64)
+	client, server, _ = connectGuests(b, hosts, flow.TCP)
+	sendBuffer, costs := newSender(b, client, server, 32<<10), map[string][]cost{}
 	for b.Loop() {
 		for _, mode := range modes {
 			stop := startMode(b, hosts, mode, tuple)
-			costs[mode] = append(costs[mode], measureCost(b, hosts[0], sendPacket))
+			costs[mode] = append(costs[mode], measureCost(b, hosts[0], sendPacket, sendBuffer))
 			stop()
 		}
 	}
@@ -83,10 +98,14 @@ func BenchmarkPath(b *testing.B) {
 
 // detachSocket replaces connection by a blocking socket, whose packets do not wake Go's poller.
 func detachSocket(b *testing.B, connection net.Conn) (descriptor int) {
-	socket, err := connection.(*net.UDPConn).SyscallConn()
+	socket, err := connection.(syscall.Conn).SyscallConn()
 	requireSuccess(b, err)
 	requireSuccess(b, socket.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) }))
-	requireSuccess(b, err, connection.Close(), unix.SetNonblock(descriptor, false))
+	if _, isUDP := connection.(*net.UDPConn); isUDP && err == nil {
+		// The segments of a TCP connection are compared at the end, and the poller sees few of them.
+		err = connection.Close()
+	}
+	requireSuccess(b, err, unix.SetNonblock(descriptor, false))
 	b.Cleanup(func() { _ = unix.Close(descriptor) })
 	return descriptor
 }
@@ -119,8 +138,10 @@ func startMode(b *testing.B, hosts [2]*pairedHost, mode string, tuple flow.Tuple
 		_, err := hosts[0].guest.Run(nil, "ping", "-c", "1", guestAddresses[1].String())
 		requireSuccess(b, err)
 	case tracingMode:
-		other.Protocol, other.DestinationPort = flow.TCP, iperfPort
-		openBenchmarkSamplers(b, hosts[0], tuple.Selector(), other)
+		other.Protocol = flow.TCP
+		bulk := other
+		bulk.DestinationPort = iperfPort
+		openBenchmarkSamplers(b, hosts[0], tuple.Selector(), other, bulk)
 	}
 	return func() {
 		for _, stop := range stops {
@@ -170,22 +191,28 @@ func attachEmptyPrograms(b *testing.B, h *pairedHost) (closers []func() error) {
 	return closers
 }
 
-func measureCost(b *testing.B, sender *pairedHost, sendPacket func()) cost {
-	const warmUpCount, packetCount = 5000, 50000
+// measureDelays returns the sorted durations of count calls of send, and their sum.
+func measureDelays(count int, send func()) (delays []time.Duration, elapsed time.Duration) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	for range warmUpCount {
-		sendPacket()
+	for range count / 10 {
+		send()
 	}
-	delays, start := make([]time.Duration, packetCount), time.Now()
-	var elapsed time.Duration
+	delays = make([]time.Duration, count)
+	start := time.Now()
 	for index := range delays {
-		sendPacket()
+		send()
 		delays[index] = time.Since(start) - elapsed
 		elapsed += delays[index]
 	}
 	slices.Sort(delays)
+	return delays, elapsed
+}
 
+func measureCost(b *testing.B, sender *pairedHost, sendPacket, sendBuffer func()) cost {
+	const packetCount, bufferCount = 50000, 10000
+	delays, elapsed := measureDelays(packetCount, sendPacket)
+	bufferDelays, _ := measureDelays(bufferCount, sendBuffer)
 	output, err := sender.guest.Run(nil, "iperf3", "--client", guestAddresses[1].String(), "--port", fmt.Sprint(iperfPort), "--time", "1", "--json")
 	var report struct {
 		End struct {
@@ -198,5 +225,6 @@ func measureCost(b *testing.B, sender *pairedHost, sendPacket func()) cost {
 	return cost{
 		"Gbit/s": report.End.Received.BitsPerSecond / 1e9, "kpackets/s": packetCount / elapsed.Seconds() / 1e3,
 		"p50-µs": float64(delays[packetCount/2]) / 1e3, "p99-µs": float64(delays[packetCount*99/100]) / 1e3,
+		"buffer-p50-µs": float64(bufferDelays[bufferCount/2]) / 1e3, "buffer-p99-µs": float64(bufferDelays[bufferCount*99/100]) / 1e3,
 	}
 }

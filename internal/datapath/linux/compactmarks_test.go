@@ -29,6 +29,8 @@ type overlayConfig struct {
 	hasIPv6Underlay, hasIPv6Guests bool
 	// hasGateway puts a third host between them, which routes from one tunnel to another and translates the source address.
 	hasGateway bool
+	// dropsGroupPolicies makes the router drop each VXLAN packet that has one, as no unmarked packet does.
+	dropsGroupPolicies bool
 }
 
 // overlay has the hosts in the order of the path.
@@ -120,10 +122,15 @@ func buildOverlay(t testing.TB, config overlayConfig) *overlay {
 	if config.hasGateway {
 		requireSuccess(t, o.hosts[1].ApplyRules("table inet lab { chain translate { type nat hook postrouting priority 100; oifname vxlan1 masquerade; }; }"))
 	}
+	if config.dropsGroupPolicies {
+		_, err := o.router.Run(nil, "nft", "table ip lab { chain groups { type filter hook forward priority 0; udp dport 4789 @th,64,32 != 0x08000000 drop; }; }")
+		requireSuccess(t, err)
+	}
 	waitUntil(t, "the guests reach each other", func() bool {
 		_, err := o.hosts[0].guest.Run(nil, "ping", "-c", "1", "-W", "1", o.getGuestAddress(1, false).String())
 		return err == nil
 	})
+	o.writeAgentFiles(t)
 	return o
 }
 
@@ -134,8 +141,8 @@ func (o *overlay) getEnds() [2]*pairedHost {
 // getNetwork returns that of the port of the host with index, or that from which the gateway receives.
 func (o *overlay) getNetwork(index int) int { return conformance.Network + index/2 }
 
-// startAgents also connects a collector to each. lastFlags are for the agent of the last host.
-func (o *overlay) startAgents(t testing.TB, lastFlags ...string) {
+// writeAgentFiles makes all hosts peers of each other.
+func (o *overlay) writeAgentFiles(t testing.TB) {
 	for index, h := range o.hosts {
 		var peers strings.Builder
 		for other := range o.hosts {
@@ -145,12 +152,16 @@ func (o *overlay) startAgents(t testing.TB, lastFlags ...string) {
 		}
 		peersPath, portsPath := filepath.Join(h.Directory, "overlay-peers"), filepath.Join(h.Directory, "overlay-ports")
 		requireSuccess(t, os.WriteFile(peersPath, []byte(peers.String()), 0o600), os.WriteFile(portsPath, fmt.Appendln(nil, "tap0", conformance.SourcePortName, o.getNetwork(index)), 0o600))
-		flags := []string{"--peers-file", peersPath, "--ports-file", portsPath, "--refresh-interval=100ms"}
-		if h.peer = netip.MustParseAddr(o.formatUnderlayAddress(index, 2)); index == len(o.hosts)-1 {
-			flags = append(flags, lastFlags...)
-		}
-		h.startAgent(t, flags...)
+		h.peer, h.agentFlags = netip.MustParseAddr(o.formatUnderlayAddress(index, 2)), []string{"--peers-file", peersPath, "--ports-file", portsPath}
 	}
+}
+
+// startAgents also connects a collector to each. lastFlags are for the agent of the last host.
+func (o *overlay) startAgents(t testing.TB, lastFlags ...string) {
+	for _, h := range o.hosts[:len(o.hosts)-1] {
+		h.startAgent(t)
+	}
+	o.getEnds()[1].startAgent(t, lastFlags...)
 	for _, h := range o.hosts {
 		o.collectors = append(o.collectors, connectCollector(t, h.Dial))
 	}
@@ -272,7 +283,9 @@ func (o *overlay) getFirstCount(c *collector, kind pb.EventKind) (first uint64) 
 func TestCompactMarkFollowsFullSizeDatagrams(t *testing.T) {
 	for name, config := range map[string]overlayConfig{
 		"IPv6 on IPv4, port 8472": {tunnelOptions: "dstport 8472", hasIPv6Guests: true},
-		"IPv4 on IPv6, TTL 255":   {tunnelOptions: "dstport 4789 ttl 255", hasIPv6Underlay: true},
+		// This driver copies skb->mark to the header and back.
+		"group policy":          {tunnelOptions: "dstport 4789 gbp", dropsGroupPolicies: true},
+		"IPv4 on IPv6, TTL 255": {tunnelOptions: "dstport 4789 ttl 255", hasIPv6Underlay: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const markCount = 20

@@ -119,6 +119,11 @@ func (d *datapath) checkMarkReaders(ctx context.Context) {
 		d.markReaders.SwitchDirectory = d.config.ovnHost.RunDirectory
 	}
 	reader, err := d.markReaders.FindReader(ctx)
+	if reader == "" {
+		var tunnelError error
+		reader, tunnelError = findGroupPolicyTunnel()
+		err = errors.Join(err, tunnelError)
+	}
 	isMultipath, routeError := findMultipathPeers(d.topology.peers)
 	if routeError == nil {
 		d.hooks.SetMultipathPeers(isMultipath)
@@ -129,7 +134,7 @@ func (d *datapath) checkMarkReaders(ctx context.Context) {
 	d.mayEraseOriginal.Store(usesTCIndex && d.markReaders.HasMirror)
 	switch d.hooks.UseTCIndex(usesTCIndex); {
 	case d.multipathPeerCount > 0:
-		d.markWarning.report(ctx, d.logger, "packets whose skb->mark is 0 leave for some peers without their trace marks", fmt.Errorf(
+		d.markWarning.report(ctx, d.logger, "the agent uses skb->tc_index, and packets whose skb->mark is 0 leave for some peers with only the compact mark", fmt.Errorf(
 			"the routes to %d peers have several next hops and fib_multipath_hash_policy uses ports; set any bit of skb->mark on tunneled packets", d.multipathPeerCount))
 	case reader != "":
 		d.markWarning.report(ctx, d.logger, "the agent uses skb->tc_index, so some drops have no rule or stay unproven",

@@ -158,3 +158,14 @@ func listLinks() (links []netlink.Link, err error) {
 	}
 	return slices.DeleteFunc(links, isSplitterLink), nil
 }
+
+// findGroupPolicyTunnel describes a VXLAN interface that copies skb->mark to the group policy of its header, or returns "".
+func findGroupPolicyTunnel() (string, error) {
+	links, err := listLinks()
+	for _, link := range links {
+		if vxlan, isVXLAN := link.(*netlink.Vxlan); isVXLAN && vxlan.GBP && !vxlan.FlowBased {
+			return "the group policy of the VXLAN interface " + vxlan.Name, nil
+		}
+	}
+	return "", err
+}

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,6 +33,8 @@ type pairedHost struct {
 	agent     *netns.Process
 	collector *switchtest.Collector
 	peer      netip.Addr
+	// agentFlags override those of linuxhost.
+	agentFlags []string
 }
 
 func waitUntil(t testing.TB, description string, isDone func() bool) {
@@ -65,7 +68,7 @@ func startPair(t testing.TB) (hosts [2]*pairedHost) {
 func (h *pairedHost) startAgent(t testing.TB, flags ...string) {
 	arguments, err := h.BuildAgentArguments(switchtest.SwitchID, filepath.Join(h.Directory, "certificates"), switchtest.AgentAddress, map[string]netip.Addr{"peer": h.peer})
 	requireSuccess(t, err)
-	h.agent, err = h.StartLogged(filepath.Join(h.Directory, "agent.log"), nil, append(append([]string{os.Args[0]}, arguments...), flags...)...)
+	h.agent, err = h.StartLogged(filepath.Join(h.Directory, "agent.log"), nil, slices.Concat([]string{os.Args[0]}, arguments, h.agentFlags, flags)...)
 	requireSuccess(t, err)
 }
 
