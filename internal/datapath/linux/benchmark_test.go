@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/netip"
 	"os"
 	"runtime"
 	"slices"
@@ -27,13 +28,14 @@ import (
 const iperfPort = 5201
 
 // The modes of BenchmarkPath. With unarmedMode the agents have --arm-ahead=false, and with otherFlowMode they
-// trace another flow between the same guests.
+// trace another flow between the same guests. countingMode is tracingMode with one mark for each flow.
 const (
 	offMode       = "off"
 	emptyMode     = "empty"
 	idleMode      = "idle"
 	unarmedMode   = "idle-unarmed"
 	otherFlowMode = "other-flow"
+	countingMode  = "counting"
 	tracingMode   = "tracing"
 )
 
@@ -47,11 +49,11 @@ type cost map[string]float64
 func BenchmarkPath(b *testing.B) {
 	requireLinuxHost(b, "iperf3", "ping")
 	b.Run("Geneve", func(b *testing.B) {
-		measureModes(b, startPair(b), offMode, emptyMode, idleMode, unarmedMode, otherFlowMode, tracingMode)
+		measureModes(b, startPair(b), offMode, emptyMode, idleMode, unarmedMode, otherFlowMode, countingMode, tracingMode)
 	})
 	// Here each mark is compact, and the underlay segments every buffer.
 	b.Run("VXLAN", func(b *testing.B) {
-		measureModes(b, buildOverlay(b, overlayConfig{}).getEnds(), offMode, idleMode, tracingMode)
+		measureModes(b, buildOverlay(b, overlayConfig{}).getEnds(), offMode, idleMode, countingMode, tracingMode)
 	})
 }
 
@@ -70,10 +72,12 @@ func newSender(b *testing.B, client, server net.Conn, size int) func() {
 func measureModes(b *testing.B, hosts [2]*pairedHost, modes ...string) {
 	_, err := hosts[1].guest.StartLogged(os.DevNull, nil, "iperf3", "--server", "--port", fmt.Sprint(iperfPort))
 	requireSuccess(b, err)
-	client, server, tuple := connectGuests(b, hosts, flow.UDP)
-	sendPacket := newSender(b, client, server, 64)
-	client, server, _ = connectGuests(b, hosts, flow.TCP)
-	sendBuffer, costs := newSender(b, client, server, 32<<10), map[string][]cost{}
+	client, server, tuple := connectGuests(b, hosts, flow.TCP)
+	sendBuffer := newSender(b, client, server, 32<<10)
+	// The sender awaits each datagram. The guests' own counts would include the buffers of TCP, which the agents split.
+	tuple.Protocol = flow.UDP
+	client, server = dialAddresses(b, hosts, flow.UDP, netip.AddrPortFrom(tuple.Source, tuple.SourcePort), netip.AddrPortFrom(tuple.Destination, tuple.DestinationPort))
+	sendPacket, costs := newSender(b, client, server, 64), map[string][]cost{}
 	for b.Loop() {
 		for _, mode := range modes {
 			stop := startMode(b, hosts, mode, tuple)
@@ -134,14 +138,14 @@ func startMode(b *testing.B, hosts [2]*pairedHost, mode string, tuple flow.Tuple
 		time.Sleep(3500 * time.Millisecond)
 	case otherFlowMode:
 		other.Protocol, other.DestinationPort = flow.ICMP, 0
-		openBenchmarkSamplers(b, hosts[0], other)
+		openBenchmarkSamplers(b, hosts[0], 1, other)
 		_, err := hosts[0].guest.Run(nil, "ping", "-c", "1", guestAddresses[1].String())
 		requireSuccess(b, err)
-	case tracingMode:
+	case countingMode, tracingMode:
 		other.Protocol = flow.TCP
 		bulk := other
 		bulk.DestinationPort = iperfPort
-		openBenchmarkSamplers(b, hosts[0], tuple.Selector(), other, bulk)
+		openBenchmarkSamplers(b, hosts[0], map[string]uint32{countingMode: 1, tracingMode: uint32(mark.MaxPacketID)}[mode], tuple.Selector(), other, bulk)
 	}
 	return func() {
 		for _, stop := range stops {
@@ -150,13 +154,13 @@ func startMode(b *testing.B, hosts [2]*pairedHost, mode string, tuple flow.Tuple
 	}
 }
 
-// openBenchmarkSamplers traces each of selectors at the default rate.
-func openBenchmarkSamplers(b *testing.B, h *pairedHost, selectors ...flow.Selector) {
+// openBenchmarkSamplers traces each of selectors at the default rate, for markCount marks.
+func openBenchmarkSamplers(b *testing.B, h *pairedHost, markCount uint32, selectors ...flow.Selector) {
 	for index, selector := range selectors {
 		c := connectCollector(b, h.Dial)
 		c.tag += uint64(index)
 		c.subscribe()
-		if c.openSampler(selector, uint32(mark.MaxPacketID), 10); c.getSampler().GetState() != pb.SamplerState_sampler_open {
+		if c.openSampler(selector, markCount, 10); c.getSampler().GetState() != pb.SamplerState_sampler_open {
 			b.Fatalf("the sampler is {%v}", c.getSampler())
 		}
 	}

@@ -87,8 +87,8 @@ func connectGuests(t testing.TB, hosts [2]*pairedHost, protocol flow.Protocol) (
 	return client, server, tuple
 }
 
-// connectAddresses is connectGuests for any source of the first guest and destination of the second.
-func connectAddresses(t testing.TB, hosts [2]*pairedHost, protocol flow.Protocol, source, destination netip.AddrPort) (client, server net.Conn) {
+// dialAddresses is connectAddresses without the comparison of the guests' counts.
+func dialAddresses(t testing.TB, hosts [2]*pairedHost, protocol flow.Protocol, source, destination netip.AddrPort) (client, server net.Conn) {
 	var listener net.Listener
 	requireSuccess(t, hosts[1].guest.Do(func() (err error) {
 		if protocol == flow.TCP {
@@ -111,6 +111,12 @@ func connectAddresses(t testing.TB, hosts [2]*pairedHost, protocol flow.Protocol
 		requireSuccess(t, err, listener.Close())
 	}
 	t.Cleanup(func() { _ = errors.Join(client.Close(), server.Close()) })
+	return client, server
+}
+
+// connectAddresses is connectGuests for any source of the first guest and destination of the second.
+func connectAddresses(t testing.TB, hosts [2]*pairedHost, protocol flow.Protocol, source, destination netip.AddrPort) (client, server net.Conn) {
+	client, server = dialAddresses(t, hosts, protocol, source, destination)
 	t.Cleanup(func() {
 		switchtest.ExpectNoGuestLoss(t, source.String(), func() error {
 			if protocol == flow.TCP {
