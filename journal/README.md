@@ -86,6 +86,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [control-plane-cost](control-plane-cost.md) | Batches every 30 ms, up to 1,024 waiting submissions, and reused connections | More throughput while the store is slow. `peak` misses its targets for CPU time, memory and acknowledgement p99 |
 | [archive-layout](archive-layout.md) | Finished traces move to segments, indexed by their position in a log | Replaced early expiry. Nothing lost in 47 power losses |
 | [archive-index](archive-index.md) | Immutable runs with a bitmap for each filter value, instead of Pebble | List p99 at most 28 ms and incidents 0.3 s, with 20 million traces and 5,000 new ones a second |
+| [live-inventory](live-inventory.md) | An update that costs what it changes | A change feed in the head, and one writer; 1,000 updates a second on 2 cores, with a p99 above the target |
 | [common-causes](common-causes.md) | Incidents grouped by receiver, sender, rack, zone or rule | Inferred at read time, by a test of concentration |
 | [trace-listing](trace-listing.md) | Index keys in etcd, then an index in memory | It grew with the traces. Replaced by archive-index |
 | [inventory-layout](inventory-layout.md) | Hash tables of compressed buckets, switched by one head key | 3 million VMs in 24,832 keys, imported in 12 s |

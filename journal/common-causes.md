@@ -19,6 +19,8 @@ rebuild of every index, and still not say which of a link's ends is the cause.
 | Zone | The same within the fleet, where a rack that passed counts as one fault |
 | Counts | A second pass over the losses. A trace is in one run, so duplicates are removed per run, and memory is bounded by a run. |
 
+The same 200 traces now give one row with all 200.
+
 ## Rejected, on paper
 
 - **A zone for any three findings in it.** Every zone has a third of all unrelated losses.

@@ -161,6 +161,10 @@ func (s *Store) writeUpdates(ctx context.Context, pending []*inventoryUpdate) []
 	for index, result := range write.results {
 		pending[index].result <- result
 	}
+	if write.pauseID != "" && write.pauseID != s.honouredPauseID {
+		s.honouredPauseID = write.pauseID
+		s.pauseForImport(ctx, write.base.Version())
+	}
 	return pending[len(write.results):]
 }
 
@@ -173,6 +177,8 @@ type sharedUpdate struct {
 	updateIDs            []uint64
 	estimatedBytes       int
 	omitsSwitchAddresses bool
+	// pauseID is the value of layout.UpdatePauseKey at the time of the write.
+	pauseID string
 
 	// encode sets the fields below.
 	encodedHead string
@@ -291,11 +297,13 @@ func (s *Store) commitInventoryWrite(ctx context.Context, write *sharedUpdate) (
 		return false, table.NewEntryError(fmt.Errorf("the update rewrites %d buckets with %d bytes, which is too much for one write; send fewer entries",
 			len(write.change.Buckets), write.byteCount))
 	}
-	response, err := s.WriteIf(ctx, kv.InteractiveWrite,
-		[]clientv3.Cmp{kv.CompareUnchanged(layout.InventoryKey, base.headModRevision)}, write.operations, clientv3.OpGet(layout.InventoryKey))
+	result, err := s.Transact(ctx, kv.InteractiveWrite, clientv3.OpTxn([]clientv3.Cmp{kv.CompareUnchanged(layout.InventoryKey, base.headModRevision)},
+		kv.NestOperations(write.operations), []clientv3.Op{clientv3.OpGet(layout.InventoryKey)}), clientv3.OpGet(layout.UpdatePauseKey))
 	if err != nil {
 		return false, fmt.Errorf("update the inventory: %w", err)
 	}
+	response := result.Responses[0].GetResponseTxn()
+	write.pauseID = string(kv.GetValue(result.Responses[1]))
 	if response.GetSucceeded() {
 		return true, nil
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -38,7 +39,8 @@ func (s *Store) ImportMerge(ctx context.Context, base *Inventory, merge *table.M
 	stateKey := layout.FormatGenerationKey(head.GetGeneration())
 	isStaging := kv.CompareValue(stateKey, generationStaging)
 	replay := &updateReplay{merge: merge, replayed: base}
-	for {
+	for attemptCount := 1; ; attemptCount++ {
+		startTime := time.Now()
 		current, err := s.ReadInventory(ctx)
 		if err != nil {
 			return err
@@ -52,6 +54,7 @@ func (s *Store) ImportMerge(ctx context.Context, base *Inventory, merge *table.M
 		operations := []clientv3.Op{
 			clientv3.OpPut(layout.InventoryKey, layout.EncodeMessage(head)), clientv3.OpPut(stateKey, generationComplete),
 			clientv3.OpPut(layout.FormatGenerationKey(base.head.GetGeneration()), generationAbandoned), clientv3.OpDelete(formatReplayKey(head)),
+			clientv3.OpDelete(layout.UpdatePauseKey),
 		}
 		response, err := s.WriteIf(ctx, kv.InteractiveWrite, []clientv3.Cmp{isStaging, kv.CompareUnchanged(layout.InventoryKey, current.headModRevision)},
 			operations, clientv3.OpGet(stateKey))
@@ -65,8 +68,16 @@ func (s *Store) ImportMerge(ctx context.Context, base *Inventory, merge *table.M
 		default:
 			return errImportAbandoned
 		}
+		// Steady updates would void every attempt. A pause helps once the replay has caught up, or if it does not by itself.
+		if time.Since(startTime) < maxUpdatePause/2 || attemptCount >= maxUnpausedAttemptCount {
+			if err := s.requestUpdatePause(ctx); err != nil {
+				return err
+			}
+		}
 	}
 }
+
+const maxUnpausedAttemptCount = 5
 
 // updateReplay applies the updates that end during an import to its staged generation.
 type updateReplay struct {

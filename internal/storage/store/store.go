@@ -52,7 +52,9 @@ type Store struct {
 	tenants  tenantIndex
 	// updates wait for a write of s, and relayedUpdates for a request to the leader.
 	updates, relayedUpdates updateQueue
-	omitsSwitchAddresses    atomic.Bool
+	// honouredPauseID belongs to runInventoryWrites.
+	honouredPauseID      string
+	omitsSwitchAddresses atomic.Bool
 	// recentHead is valid until inventoryChangeCount grows, as it does with each change that s makes or sees.
 	recentHead           atomic.Pointer[inventoryHead]
 	inventoryChangeCount atomic.Int64

@@ -80,6 +80,8 @@ const (
 	HeartbeatPrefix = DataPrefix + "active-controller/"
 	// pb.StoredInventory.
 	InventoryKey = DataPrefix + "inventory"
+	// A random ID. An import that updates keep from committing asks with it for a pause. No backup has it.
+	UpdatePauseKey = DataPrefix + "update-pause"
 	// + generation: generationStaging, generationComplete or generationAbandoned.
 	GenerationPrefix = DataPrefix + "generation/"
 	// + generation + bucket ID: a compressed bucket.
