@@ -172,11 +172,13 @@ type Agent struct {
 	corruptMarks     []corruptSpan
 	held             heldVisits
 	sentKeys         sentKeys
-	addressChecks    map[addressCheckKey]*addressCheck
-	standingRule     installation
-	flushGroups      map[time.Duration]*flushGroup
-	lastRuleID       uint64
-	stats            Stats
+	// openFollowers has samplers that follow deliveries, by their port's name.
+	openFollowers map[string][]*sampler
+	addressChecks map[addressCheckKey]*addressCheck
+	standingRule  installation
+	flushGroups   map[time.Duration]*flushGroup
+	lastRuleID    uint64
+	stats         Stats
 	// retainedTags has the tags whose ended epochs have outlived their lease, oldest first.
 	retainedTags list.List
 }

@@ -128,6 +128,7 @@ func (a *Agent) holdRecord(held *heldVisit, logged event, counted flowCount, pac
 	}
 	if a.isFollowed(&logged, packet) {
 		record.request = a.describeRequest(a.findConnection(logged.peer, packet), logged.peer, packet)
+		a.watchUnclaimedDelivery(logged.peer, &record)
 	}
 	if c := record.request.connection; c != nil {
 		c.watchCount++

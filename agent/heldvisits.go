@@ -78,6 +78,8 @@ type heldRecord struct {
 	counted flowCount
 	packet  Packet
 	request requestState
+	// watchers have watched the connection of request since the delivery, before their traces claimed it.
+	watchers []*deliveryPort
 }
 
 // unknownOutcome is the period of a call of DeclareUnknownOutcome.

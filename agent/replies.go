@@ -85,7 +85,9 @@ func (a *Agent) followDelivery(t *trace, portName string, packet *Packet) {
 	defer a.unlock()
 	c := a.noteRequest(portName, packet)
 	if a.awaitsReplies(t, portName, packet) {
-		a.watchConnection(t.findOrAddDeliveryPort(portName), a.describeRequest(c, portName, packet))
+		port := t.findOrAddDeliveryPort(portName)
+		port.deliveryCount++
+		a.watchConnection(port, a.describeRequest(c, portName, packet))
 	}
 }
 
@@ -118,10 +120,27 @@ func (a *Agent) followHeldDelivery(t *trace, portName string, record *heldRecord
 		return
 	}
 	port, c := t.findOrAddDeliveryPort(portName), record.request.connection
+	port.deliveryCount++
+	if slices.Contains(record.watchers, port) {
+		return
+	}
 	if s := port.sampler; isReplay && s != nil && c != nil && c.replyPorts.Load()&getPortBit(s.port) != 0 {
 		s.follower.hasMissedReplies = true
 	}
 	a.watchConnection(port, record.request)
+}
+
+// watchUnclaimedDelivery lets each sampler that waits at portName for the first reply to the very tuple of record watch its
+// connection. That reply comes sooner than a claim.
+func (a *Agent) watchUnclaimedDelivery(portName string, record *heldRecord) {
+	reversed := record.packet.Flow.Reverse()
+	for _, s := range a.openFollowers[portName] {
+		isUntranslated := s.selector.Source.IsSingleIP() && s.selector.Destination.IsSingleIP() && s.selector.Matches(&reversed)
+		if isUntranslated && len(s.trace.claims.list) == 0 {
+			record.watchers = append(record.watchers, s.follower.port)
+			a.watchConnection(s.follower.port, record.request)
+		}
+	}
 }
 
 // awaitsReplies reports whether t follows the replies to packet, which leaves for portName.
@@ -136,7 +155,6 @@ func (a *Agent) awaitsReplies(t *trace, portName string, packet *Packet) bool {
 // watchConnection watches the connection of request, which has left for port.
 func (a *Agent) watchConnection(port *deliveryPort, request requestState) {
 	c, now := request.connection, a.now()
-	port.deliveryCount++
 	if c == nil {
 		port.replyPorts = ^uint64(0)
 		return
@@ -272,6 +290,12 @@ func (a *Agent) openFollower(s *sampler, now time.Duration) {
 		return
 	}
 	port.sampler, f.port = s, port
+	if a.config.HasCompactMarks && len(a.openFollowers[port.name]) < maxRivalClaimCount {
+		if a.openFollowers == nil {
+			a.openFollowers = map[string][]*sampler{}
+		}
+		a.openFollowers[port.name] = append(a.openFollowers[port.name], s)
+	}
 	// A prefix of clients may include other VMs.
 	if !s.selector.IsExact() && s.selector.Destination.IsSingleIP() {
 		f.ownCounter = a.openReplyCounter(s, s.selector)
@@ -311,6 +335,11 @@ func (a *Agent) closeFollower(s *sampler) {
 			a.detachWatch(s, w)
 		}
 		port.sampler, s.follower.port = nil, nil
+		if others := slices.DeleteFunc(a.openFollowers[port.name], func(other *sampler) bool { return other == s }); len(others) > 0 {
+			a.openFollowers[port.name] = others
+		} else {
+			delete(a.openFollowers, port.name)
+		}
 	}
 }
 

@@ -61,3 +61,26 @@ func TestFalseMarksOnEqualPacketsNameNoHealthySite(t *testing.T) {
 		}
 	}
 }
+
+// formatTwoWayScript returns a trace of both directions over plain VXLAN, with the delays of a region.
+func formatTwoWayScript(seed int, flowWords, faultLines string) string {
+	return fmt.Sprintf("settings seed=%d arm_ahead arming_delay.p50=1.5s arming_delay.p99=3s record_delay.p50=200ms record_delay.p99=2s agent_delay=2ms\n", seed) +
+		"flow reply " + flowWords + "\n stage switch_ids=a link=vxlan\n stage switch_ids=r link=vxlan\n stage switch_ids=b\n" +
+		"trace tag=1 submit_time=8s packet_cap=300 marks_per_second=30 window=1m deadline=5m trace_replies hint_switch_ids=r,b\n" + faultLines
+}
+
+func TestTwoWayTracesOverCompactLinks(t *testing.T) {
+	for name, testCase := range map[string]struct{ flowWords, faultLines, expected string }{
+		"the only reply precedes every claim": {"packets_per_second=2 start=15s end=15.5s", "", "outcome=no_loss"},
+		"the only reply is denied":            {"packets_per_second=2 start=15s end=15.5s", "network-fault id=f kind=drop switch_id=a reason=acl_deny flows=2147483649\n", "outcome=denied reply_site=a"},
+		"the middle hop restarts":             {"packets_per_second=50", "tracer-fault id=f kind=restart_agent switches=r start=12s\n", "outcome=no_loss"},
+		"the middle hop's agent stops":        {"packets_per_second=50", "tracer-fault id=f kind=stop_agent switches=r start=12s end=14s\n", "outcome=no_loss"},
+	} {
+		for seed := 3; seed <= 6; seed++ {
+			script := formatTwoWayScript(seed, testCase.flowWords, testCase.faultLines) + expectationSeparator + "\ntrace-1 " + testCase.expected
+			if failures := runScriptText(t, script).Failures; len(failures) > 0 {
+				t.Errorf("%s, seed %d: failures = %v, expected none", name, seed, failures)
+			}
+		}
+	}
+}

@@ -74,6 +74,8 @@ type epochVisits struct {
 // joinState is the part of a Log for the compact mark.
 type joinState struct {
 	leaves map[linkKey]*keyLeaves
+	// inboundLeaves has them by the key that a packet has after the next hop, if that translates nothing, without the network.
+	inboundLeaves map[linkKey][]compactLeave
 	// hasEqualMarks is set if a key has several leaves.
 	hasEqualMarks bool
 	// isDecided is set once no verdict can rest on further records.
@@ -105,7 +107,7 @@ func (l *Log) addCompactLeave(epoch *Epoch, leave *storedRecord) {
 		return
 	}
 	if l.join.leaves == nil {
-		l.join.leaves = map[linkKey]*keyLeaves{}
+		l.join.leaves, l.join.inboundLeaves = map[linkKey]*keyLeaves{}, map[linkKey][]compactLeave{}
 	}
 	key := l.makeLinkKey(epoch.facts.GetSwitchId(), leave.flowIndex, leave.fingerprint)
 	known := l.join.leaves[key]
@@ -113,7 +115,10 @@ func (l *Log) addCompactLeave(epoch *Epoch, leave *storedRecord) {
 		known = &keyLeaves{}
 		l.join.leaves[key] = known
 	}
-	known.list = append(known.list, compactLeave{epoch, leave.time, leave.packetID, hopIndex})
+	added := compactLeave{epoch, leave.time, leave.packetID, hopIndex}
+	known.list = append(known.list, added)
+	key.senderID, key.network = l.events[leave.eventIndex].GetPeer(), 0
+	l.join.inboundLeaves[key] = append(l.join.inboundLeaves[key], added)
 	l.join.hasEqualMarks = l.join.hasEqualMarks || len(known.list) > 1
 }
 
@@ -177,10 +182,30 @@ func (l *Log) joinEpochVisits(epoch *Epoch) {
 	}
 }
 
+// findLeaves returns the leaves that arrive can be of, or nil, and the hops from them to it. If its sender has no record of the packet,
+// as after a restart, they are those of the hop before. That takes a packet which has no equal and kept its bytes.
+func (l *Log) findLeaves(arrive *visitRecord) (leaves *keyLeaves, hopCount uint32) {
+	key := l.makeLinkKey(arrive.event.GetPeer(), arrive.flowIndex, arrive.fingerprint)
+	if own := l.join.leaves[key]; own != nil {
+		return own, 1
+	}
+	key.network = 0
+	if inbound := l.join.inboundLeaves[key]; len(inbound) == 1 && l.hasSeveralEpochs(key.senderID) {
+		return &keyLeaves{list: inbound}, 2
+	}
+	return nil, 0
+}
+
+func (l *Log) hasSeveralEpochs(switchID string) bool {
+	isOfSwitch := func(epoch *Epoch) bool { return epoch.facts.GetSwitchId() == switchID }
+	index := slices.IndexFunc(l.epochs, isOfSwitch)
+	return index >= 0 && slices.ContainsFunc(l.epochs[index+1:], isOfSwitch)
+}
+
 // joinArrive joins the visit of arrive to the nearest leave that has its key. If there are several, matchEqualMarks has the last word.
 func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord) (visit joinedVisit, isJoined bool) {
 	visit = joinedVisit{sequence: arrive.sequence, time: arrive.time}
-	leaves := l.join.leaves[l.makeLinkKey(arrive.event.GetPeer(), arrive.flowIndex, arrive.fingerprint)]
+	leaves, hopCount := l.findLeaves(arrive)
 	isSafe := epoch.clock.IsKnown() && !visit.contradicts(epoch.Watermark())
 	if leaves == nil || (!isSafe && !l.join.isDecided) {
 		return visit, false
@@ -191,7 +216,7 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord) (visit joinedVisit, 
 		lead, lag := leave.epoch.clock.Latest(leave.time)-earliest, latest-leave.findEarliestTime()
 		isInWindow := leave.epoch.clock.IsKnown() && lead <= maxJoinLead && lag <= maxJoinLag && !l.isAcrossRestart(leave, earliest, latest)
 		if distance := max(lead, lag); (isInWindow || l.join.isDecided) && (!isJoined || distance < minDistance) {
-			visit.packetID, visit.hopIndex, minDistance, isJoined = leave.packetID, leave.hopIndex+1, distance, true
+			visit.packetID, visit.hopIndex, minDistance, isJoined = leave.packetID, min(leave.hopIndex+hopCount, mark.MaxHopIndex), distance, true
 		}
 	}
 	if isJoined {
