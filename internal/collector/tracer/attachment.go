@@ -88,7 +88,9 @@ func (t *Tracer) attach() {
 	isQuiet := t.termination.closeTime != unset && !t.hasSession(func(s *session) bool {
 		return !t.analyzer.isDrained(s) && !t.isAccountedFor(s) && (s.isOnPath || !t.isLongUnreachable(s))
 	})
-	isReleasable := func(s *session) bool { return isExpired || t.isAccountedFor(s) || (isQuiet && t.analyzer.isDrained(s)) }
+	isReleasable := func(s *session) bool {
+		return isExpired || (!t.mayJoinElsewhere(s) && (t.isAccountedFor(s) || (isQuiet && t.analyzer.isDrained(s))))
+	}
 	for _, s := range t.sessions {
 		// The release takes the place of the first poll, unless a write holds it up.
 		if s.release == nil && (!isReleasable(s) || t.now >= a.startTime+timing.minPollInterval) {
@@ -114,6 +116,11 @@ func (t *Tracer) attach() {
 	if t.isAttachmentOver() {
 		t.write(&pb.TraceUpdate{State: proto.CloneOf(t.state), Finished: true})
 	}
+}
+
+// mayJoinElsewhere reports whether s has visits whose leaves only the trace's other driver may hold. That one releases s then.
+func (t *Tracer) mayJoinElsewhere(s *session) bool {
+	return t.state.GetNeedsSecondDriver() && s.epoch != nil && s.epoch.HasUnjoinedVisits()
 }
 
 func (t *Tracer) isAttachmentOver() bool {

@@ -130,6 +130,9 @@ func (l *Log) addVisitRecord(epoch *Epoch, added visitRecord) {
 	l.join.unjoinedCount++
 }
 
+// HasUnjoinedVisits reports whether e has records of a visit that has joined no leave.
+func (e *Epoch) HasUnjoinedVisits() bool { return len(e.visits.unjoined) > 0 }
+
 // search returns the index in unjoined that the record with sequence has or would have, and whether it is there.
 func (v *epochVisits) search(sequence uint32) (int, bool) {
 	return slices.BinarySearchFunc(v.unjoined, sequence, func(held visitRecord, target uint32) int { return cmp.Compare(held.sequence, target) })
