@@ -24,7 +24,8 @@ func (p *earlyEndPolicy) endOnDenial() {
 	}
 }
 
-// hasMixedFates reports whether the marked packets of the forward sample end at several sites, or the counts show a loss at another.
+// hasMixedFates reports whether the marked packets of the forward sample end at several sites, or the counts show that
+// another may lose packets.
 func hasMixedFates(analysis *proof.Analysis) bool {
 	var sites []proof.Site
 	for _, sample := range analysis.Samples {
@@ -35,7 +36,20 @@ func hasMixedFates(analysis *proof.Analysis) bool {
 			}
 		}
 	}
-	return len(sites) > 1 || (len(sites) == 1 && hasUnexplainedLoss(analysis, pb.Direction_forward, []pathEnd{{site: sites[0], provenCount: 1}}))
+	if len(sites) != 1 {
+		return len(sites) > 1
+	}
+	isDenial := sites[0].Drop.GetReason() == pb.DropReason_acl_deny
+	return (isDenial && hasReceiveDrops(analysis)) || hasUnexplainedLoss(analysis, pb.Direction_forward, []pathEnd{{site: sites[0], provenCount: 1}})
+}
+
+// hasReceiveDrops reports whether the NIC of a hop behind the first has discarded packets of any flow during the trace.
+func hasReceiveDrops(analysis *proof.Analysis) bool {
+	return slices.ContainsFunc(analysis.Evidence.GetTrails(), func(stepGroup *pb.Trail) bool {
+		return slices.ContainsFunc(stepGroup.GetSteps(), func(step *pb.Step) bool {
+			return analysis.GetEvent(step).GetHopIndex() > 0 && analysis.GetEpoch(step).GetWatermark().GetReceiveDropCount() > 0
+		})
+	})
 }
 
 // hasPartialDenial reports whether marking stopped for a total loss before the sample could show a second site, and the loss is not total.

@@ -33,6 +33,10 @@ func TestOnlyADenialOfAWholeConnectionEndsWithAShortSample(t *testing.T) {
 		"a loss at an earlier hop": {
 			"flow packets_per_second=100\n" + deniedHosts + "network-fault kind=drop switch_id=r1 id=loss flows=1 probability=0.2\n", false, 2,
 		},
+		"a queue that drops another flow": {
+			"flow packets_per_second=100\n" + deniedHosts + "flow id=2 packets_per_second=100\n" + routedHosts + "trace tag=2 flow_id=2 submit_time=9s packet_cap=10\n" +
+				"network-fault kind=exhaust_queue switch_id=r1 id=full flows=2 queue=receive probability=0.3\n", false, 1,
+		},
 		"a loss on the link before": {
 			"flow packets_per_second=100\n" + deniedHosts + "network-fault kind=drop switch_id=r1 id=loss flows=1 on_link probability=0.3\n", false, 2,
 		},
