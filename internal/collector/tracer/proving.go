@@ -116,7 +116,8 @@ func (a *evidenceAnalyzer) requestLastRecords() {
 
 // lacksLastRecords reports whether s is on the path and can still be expected to report the last packets.
 func (a *evidenceAnalyzer) lacksLastRecords(s *session) bool {
-	return s.isOnPath && s.state <= pb.ArmState_armed && (len(a.log.Events()) > 0 || a.loss.hasDelivery) && !a.isCurrent(s)
+	hasMarks := len(a.log.Events()) > 0 || a.loss.hasDelivery || a.hasSession(func(other *session) bool { return other.status.GetDeniesAllPackets() })
+	return s.isOnPath && s.state <= pb.ArmState_armed && hasMarks && !a.isCurrent(s)
 }
 
 // isCurrent reports whether s has issued a watermark since the last packet was marked.

@@ -86,3 +86,10 @@ func TestMarkingGoesOnAfterAPauseThatEndsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestDenialWaitsForRecordsOnce(t *testing.T) {
+	_, wait := runDefaultTrace(t, "settings record_delay.p50=800ms\nflow packets_per_second=100\n"+strings.Replace(routedHosts, "switch_ids=b", "switch_ids=b deny_rule=deny-443", 1))
+	if maxWait := 1600 * time.Millisecond; wait > maxWait {
+		t.Errorf("wait = %s, expected at most %s for 16 marks and one record delay of 800ms", wait, maxWait)
+	}
+}
