@@ -19,7 +19,7 @@ rebuild of every index, and still not say which of a link's ends is the cause.
 | Zone | The same within the fleet, where a rack that passed counts as one fault |
 | Counts | A second pass over the losses. A trace is in one run, so duplicates are removed per run, and memory is bounded by a run. |
 
-The same 200 traces now give one row with all 200.
+The same 200 traces now give one row with all 200. Grouping 33,000 unreachable switches among 99,000 takes 0.15 s (`BenchmarkGroupDeadZone`).
 
 ## Rejected, on paper
 

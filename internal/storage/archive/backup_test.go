@@ -51,7 +51,7 @@ func TestRestoreKeepsVerdictsAndNeverReusesTagsOrGrants(t *testing.T) {
 		if actual, expected := restored.getTrace(decided), original.getTrace(decided); !proto.Equal(actual, expected) {
 			t.Errorf("the restored trace has %d bytes, expected %d", proto.Size(actual), proto.Size(expected))
 		}
-		_, err := restored.store.GetNIC(t.Context(), "vm-499", "eth0")
+		_, err := storetest.GetNIC(t.Context(), restored.store, "vm-499", "eth0")
 		testrequire.NoError(t, err)
 		active := restored.waitForActiveTrace(running)
 		if active.State.GetRequestedEnd() != pb.EndCause_restored_from_backup {

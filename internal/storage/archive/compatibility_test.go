@@ -159,7 +159,7 @@ func checkRestoredInventory(t *testing.T, s *store.Store, expected *pb.Inventory
 		checkEntry(entry, actual, err)
 	}
 	for _, entry := range expected.GetNics() {
-		actual, err := s.GetNIC(t.Context(), entry.GetVm(), entry.GetName())
+		actual, err := storetest.GetNIC(t.Context(), s, entry.GetVm(), entry.GetName())
 		checkEntry(entry, actual, err)
 		owners, err := current.FindNICs(t.Context(), entry.GetNetworkId(), netip.MustParseAddr(entry.GetAddresses()[0]))
 		if !slices.ContainsFunc(owners, func(owner *pb.NIC) bool { return owner.GetVm() == entry.GetVm() }) {

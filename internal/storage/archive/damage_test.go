@@ -116,7 +116,7 @@ func checkDamagedArchiver(t *testing.T, member *damagedMember) {
 	testrequire.NoError(t, err)
 	s.waitUntilArchived()
 	s.checkTraces(traces)
-	_, err = s.store.GetNIC(ctx, "vm-2", "eth0")
+	_, err = storetest.GetNIC(ctx, s.store, "vm-2", "eth0")
 	testrequire.NoError(t, err)
 
 	s.stop()

@@ -107,20 +107,6 @@ func (i *Inventory) PinRevision() (unpin func()) {
 	return i.source.store.PinRevision(i.source.revision)
 }
 
-// GetNIC returns the current entry of a NIC, or ErrNotFound. If tenants are given, a NIC of any other is not found.
-func (s *Store) GetNIC(ctx context.Context, vm, nic string, tenants ...string) (*pb.NIC, error) {
-	current, err := s.ReadInventory(ctx)
-	if err != nil {
-		return nil, err
-	}
-	current.RestrictToTenants(tenants)
-	entry, err := current.FindPortNIC(ctx, vm+"/"+nic)
-	if entry == nil && err == nil {
-		return nil, fmt.Errorf("nic %q of vm %q: %w", nic, vm, ErrNotFound)
-	}
-	return entry, err
-}
-
 func addCounts(head *pb.StoredInventory, counts table.Counts) {
 	head.SwitchCount += counts.SwitchCount
 	head.NetworkCount += counts.NetworkCount

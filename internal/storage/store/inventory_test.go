@@ -36,7 +36,7 @@ func TestImportReplacesInventory(t *testing.T) {
 	if count := countKeys(t, client, "hoptrace/1/bucket/"); count != 5 {
 		t.Errorf("%d buckets, expected 5: one each for the switch, the network, the VM, and its address by network and by switch", count)
 	}
-	if _, err := collector.GetNIC(t.Context(), "vm-1", "eth0"); !errors.Is(err, store.ErrNotFound) {
+	if _, err := storetest.GetNIC(t.Context(), collector, "vm-1", "eth0"); !errors.Is(err, store.ErrNotFound) {
 		t.Errorf("a replaced NIC: error = %v, expected ErrNotFound", err)
 	}
 	if nics, err := earlier.ListNICs(t.Context(), "vm-1"); len(nics) != 1 {
@@ -87,7 +87,7 @@ func TestConcurrentInventoryUpdatesAreAllKept(t *testing.T) {
 	}
 	requireNoError(t, group.Wait())
 	for index := range 30 {
-		_, err := stores[0].GetNIC(t.Context(), newNIC(index).GetVm(), "eth0")
+		_, err := storetest.GetNIC(t.Context(), stores[0], newNIC(index).GetVm(), "eth0")
 		requireNoError(t, err)
 	}
 	current, err := stores[1].ReadInventory(t.Context())

@@ -21,7 +21,7 @@ import (
 
 // Errors that callers handle.
 var (
-	// ErrNotFound is returned for a trace or NIC that does not exist.
+	// ErrNotFound is returned for a trace that does not exist.
 	ErrNotFound          = errors.New("not found")
 	ErrUnavailable       = kv.ErrUnavailable
 	ErrRestoreIncomplete = kv.ErrRestoreIncomplete

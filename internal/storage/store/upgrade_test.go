@@ -36,7 +36,7 @@ func TestStoreOfFormat3OpensAndGetsChecksums(t *testing.T) {
 		if actual, expected := getTrace(t, s, tag), getTrace(t, source, tag); !proto.Equal(actual, expected) {
 			t.Errorf("trace = %v, expected %v", actual, expected)
 		}
-		if nic, err := s.GetNIC(t.Context(), "vm-299", "eth0"); !proto.Equal(nic, newNIC(299)) {
+		if nic, err := storetest.GetNIC(t.Context(), s, "vm-299", "eth0"); !proto.Equal(nic, newNIC(299)) {
 			t.Errorf("NIC = %v with error %v, expected %v", nic, err, newNIC(299))
 		}
 	}
