@@ -11,15 +11,18 @@ import (
 
 const referenceDelays = "arming_delay.p50=1.5s arming_delay.p99=5s record_delay.p50=200ms record_delay.p99=2s"
 
-// referenceFaults has the faults of scenarios/peak.yaml, on a flow over a, r1, r2, r3 and b.
+const dropFault = "network-fault kind=drop id=loss flows=1 "
+
+// referenceFaults has the faults of scenarios/peak.yaml and a dead switch, on a flow over a, r1, r2, r3 and b.
 var referenceFaults = []struct{ name, denyRule, fault string }{
 	{name: "healthy"},
 	{name: "denied", denyRule: "deny_rule=deny-443"},
-	{name: "hop-total", fault: "switch_id=r2"},
-	{name: "hop-partial", fault: "switch_id=r2 probability=0.15"},
-	{name: "link-total", fault: "switch_id=r2 on_link"},
-	{name: "link-partial", fault: "switch_id=r2 on_link probability=0.3"},
-	{name: "link-rare", fault: "switch_id=r2 on_link probability=0.02"},
+	{name: "hop-total", fault: dropFault + "switch_id=r2"},
+	{name: "hop-partial", fault: dropFault + "switch_id=r2 probability=0.15"},
+	{name: "link-total", fault: dropFault + "switch_id=r2 on_link"},
+	{name: "link-partial", fault: dropFault + "switch_id=r2 on_link probability=0.3"},
+	{name: "link-rare", fault: dropFault + "switch_id=r2 on_link probability=0.02"},
+	{name: "dead-first-hop", fault: "tracer-fault kind=partition id=outage switches=a start=1s end=5m"},
 }
 
 // referenceSettings has the traffic and the trace settings of scenarios/peak.yaml, and the product's defaults.
@@ -36,7 +39,7 @@ func BenchmarkReferenceTrace(b *testing.B) {
 			text := fmt.Sprintf("flow %s\n stage switch_ids=a\n stage switch_ids=r1\n stage switch_ids=r2\n stage switch_ids=r3\n stage switch_ids=b %s\n"+
 				"trace tag=1 packet_cap=300 window=1m deadline=5m %s submit_time=SUBMIT\n", settings.flow, fault.denyRule, settings.trace)
 			if fault.fault != "" {
-				text += "network-fault kind=drop id=loss flows=1 " + fault.fault + "\n"
+				text += fault.fault + "\n"
 			}
 			b.Run(settings.name+"/"+fault.name, func(b *testing.B) { measureWaits(b, text) })
 		}
