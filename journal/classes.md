@@ -45,6 +45,16 @@ for 30 s through a batch token, with a second tenant at 0.5% of the load, and a 
 
 Throughput differs by a factor of two between equal runs here, so these show no change in it. The worst interactive waits are in the first seconds of the flood.
 
+With one collector throttled to a quarter of a core as the bottleneck, and 500 offered a second, one run a row:
+
+| batch traces in an iteration | verdicts a second | messages to agents | interactive wait p50 | p99 |
+|---|---|---|---|---|
+| For as long as its other work took | 354 | 7,500 | 4.1 s | 6.2 s |
+| For 10 and 20 ms | 242 | 26,000 | 0.77 s | 1.0 s |
+| **And their requests wait for up to 200 ms** | 229 | 12,400 | 0.71 s | 1.05 s |
+
+Short iterations cost a third of the throughput there, and fewer messages did not win it back. They apply only while an interactive trace runs.
+
 ## Wrong guesses
 
 - **Queue priorities would be enough.** They did little while the controllers' core was full: 3 x 128 pending submissions kept it so, and Raft waits in the same run queue as they do.

@@ -21,6 +21,6 @@ Starved collectors are in a field of their own in a heartbeat. In the usual fiel
 ## Result
 
 One of three collectors ran for 3.6 ms in every 300, for 50 s, at 200 traces a second. Of 9,151 traces none waited over 15 s; p99 was 3.2 s and the maximum 4.2 s, against 0.4 s usually. One run.
-Equally slow collectors are tested with scripted statuses, in `TestStarvedCollectorLosesItsTracesUnlessAllAreSlow`.
+With all three at 3% for 35 s, the owners changed three times within 1.5 s, 5 s into the fault, and then not at all.
 
 A collector that lags with over 15% of a core keeps its share, and queues new traces.

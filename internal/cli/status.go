@@ -128,7 +128,7 @@ func describeLoad(collector *pb.CollectorStatus) string {
 	}
 	switch collector.GetCpuSupply() {
 	case pb.CPUSupply_cpu_constrained:
-		text += " (gets under half a core)"
+		text += " (gets under 30% of a core)"
 	case pb.CPUSupply_cpu_starved:
 		text += " (starved of CPU time)"
 	case pb.CPUSupply_cpu_sufficient:

@@ -21,7 +21,7 @@ const (
 	// A measurement lasts until the process has used measuredCPUTime, or for maxMeasurementTime.
 	measuredCPUTime, maxMeasurementTime = 100 * time.Millisecond, 600 * time.Millisecond
 	measurementInterval                 = 2 * time.Second
-	starvedShare, constrainedShare      = 0.15, 0.5
+	starvedShare, constrainedShare      = 0.15, 0.3
 	// The supply falls after fallCount lower measurements in a row, so that one pause does not count. It rises after
 	// riseCount that exceed the threshold by riseFactor.
 	fallCount, riseCount = 2, 5

@@ -13,11 +13,11 @@ func TestSupplyChangesOnlyAfterSeveralMeasurements(t *testing.T) {
 	}{
 		"pauses":                   {[]float64{0.01, 1, 0.01, 1}, pb.CPUSupply_cpu_sufficient},
 		"2% of a core":             {[]float64{0.02, 0.02}, pb.CPUSupply_cpu_starved},
-		"a pause on a busy host":   {[]float64{0.01, 0.4}, pb.CPUSupply_cpu_constrained},
+		"a pause on a busy host":   {[]float64{0.01, 0.25}, pb.CPUSupply_cpu_constrained},
 		"noise at the threshold":   {[]float64{0.14, 0.14, 0.2, 0.2, 0.2, 0.2, 0.2, 0.2}, pb.CPUSupply_cpu_starved},
 		"an interrupted recovery":  {[]float64{0.02, 0.02, 1, 1, 1, 1, 0.02, 1, 1, 1, 1}, pb.CPUSupply_cpu_starved},
 		"a recovery":               {[]float64{0.02, 0.02, 1, 1, 1, 1, 1}, pb.CPUSupply_cpu_sufficient},
-		"a recovery to 40% at one": {[]float64{0.02, 0.02, 1, 0.4, 1, 1, 1}, pb.CPUSupply_cpu_constrained},
+		"a recovery to 25% at one": {[]float64{0.02, 0.02, 1, 0.25, 1, 1, 1}, pb.CPUSupply_cpu_constrained},
 	} {
 		var estimate supplyEstimate
 		for _, share := range test.shares {

@@ -59,8 +59,15 @@ func TestInteractiveTraceIsAdvancedAndSentBeforeAFlood(t *testing.T) {
 	controller.assignBatchTraces(1, floodCount+1)
 	controller.assignTraces(floodCount+1, floodCount+2)
 	hasMoreWork := w.RunIteration(false)
+	sentCount := len(agent.statuses)
+	if w.RunIteration(false); len(agent.statuses) != sentCount {
+		t.Errorf("the second iteration sent %d requests of batch traces, expected them to wait", len(agent.statuses)-sentCount)
+	}
 	if len(agent.statuses) == 0 || len(agent.statuses) > floodCount/2 || mark.Tag(agent.statuses[0].GetTag()) != floodCount+1 || !hasMoreWork {
 		t.Errorf("the first iteration sent %d requests, expected that of the interactive trace first and few others", len(agent.statuses))
+	}
+	if w.runFor(time.Second); len(agent.statuses) <= floodCount {
+		t.Errorf("%d requests were sent in the end, expected over %d", len(agent.statuses), floodCount)
 	}
 }
 

@@ -115,8 +115,12 @@ func (e *Engine) RunIteration(hasMoreInput bool) (hasMoreWork bool) {
 	})
 	e.resumeHeldTraces()
 	e.admission.admitTraces((*driver).admit)
-	e.advanceDrivers(&loop.interactiveWork, startTime, tracer.Never, hasMoreInput)
-	e.advanceDrivers(&loop.batchClassWork, startTime, max(now()-startTime, minYieldingTimeSlice), hasMoreInput)
+	e.advanceDrivers(&loop.interactiveWork, startTime, tracer.Never/2, hasMoreInput)
+	timeSlice := longBatchTimeSlice / 2
+	if e.interactiveCount > 0 {
+		timeSlice = yieldingTimeSlice
+	}
+	e.advanceDrivers(&loop.batchClassWork, startTime, timeSlice, hasMoreInput)
 	e.controllers.flush()
 	loop.changedLinks.process(now, (*link).sendRequests, (*link).updateState)
 	hasMoreWork = hasMoreInput || loop.batchBytes > 0 || len(loop.batchClassWork.changed.items) > 0
@@ -124,12 +128,13 @@ func (e *Engine) RunIteration(hasMoreInput bool) (hasMoreWork bool) {
 	return hasMoreWork
 }
 
-// advanceDrivers advances the drivers of work that have no batches for timeSlice, and then the others. The iteration began at startTime.
+// advanceDrivers advances the drivers of work that have no batches for timeSlice, and then the others for at most twice that.
+// The iteration began at startTime.
 func (e *Engine) advanceDrivers(work *driverWork, startTime, timeSlice time.Duration, hasMoreInput bool) {
 	now := e.config.Now
 	work.changed.moveTo(&work.loaded, func(d *driver) bool { return d.batchBytes > 0 })
 	work.changed.processFor(now, timeSlice, e.advanceDriver, e.finishDriver)
-	work.loaded.processFor(now, e.loop.computeBatchTimeSlice(now()-startTime, hasMoreInput), e.advanceDriver, e.finishDriver)
+	work.loaded.processFor(now, e.loop.computeBatchTimeSlice(now()-startTime, 2*timeSlice, hasMoreInput), e.advanceDriver, e.finishDriver)
 }
 
 // RequestProgress calls handle once, in this or a later iteration and on any goroutine. Its argument is nil if e does not

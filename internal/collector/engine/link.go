@@ -45,6 +45,9 @@ const (
 	recurringTimeout = 20 * time.Second
 	// Above maxRecurringLinkCount links, every connection has linkIdleTimeout.
 	maxRecurringLinkCount = 8192
+	// While the event loop is behind, the requests of batch traces are sent every coalescingInterval, because its short
+	// iterations would otherwise triple the messages.
+	coalescingInterval = 200 * time.Millisecond
 	// maxMergedSize bounds, in bytes, a message that joins the requests of several traces.
 	maxMergedSize = 256 << 10
 	// A read of backlogSize bytes shows that the agent is sending a backlog, behind which its replies wait.
@@ -121,7 +124,9 @@ type link struct {
 	// answerDeadline is tracer.Never unless an answer is expected. writeDeadline applies while there is output, and
 	// idleDeadline while there is no driver.
 	answerDeadline, writeDeadline, idleDeadline time.Duration
-	redialTime, keepaliveTime                   time.Duration
+	// sendTime is when the latest message was sent.
+	sendTime                  time.Duration
+	redialTime, keepaliveTime time.Duration
 }
 
 // HandleDial reports the result of Config.Dial: a connection, of which e takes ownership, or an error.
@@ -268,13 +273,15 @@ func (l *link) sendRequests() {
 	now := l.engine.config.Now()
 	l.queueKeepalive(now)
 	l.failure = l.connection.Flush()
-	for l.failure == nil && l.queue.Len() > 0 && !l.connection.HasOutput() {
+	isCoalescing := !l.queue.HasInteractive() && l.engine.loop.batchClassWork.countDrivers() > 0 && now < l.sendTime+coalescingInterval
+	for l.failure == nil && l.queue.Len() > 0 && !l.connection.HasOutput() && !isCoalescing {
 		message := l.mergeRequests()
 		message.ConnectionAge = new(int64(now - l.dialTime))
 		l.requestHeartbeats(message)
 		if l.writeDeadline = now + writeTimeout; len(message.GetSubscribes())+len(message.GetReleases()) > 0 {
 			l.expectAnswer(now)
 		}
+		l.sendTime = now
 		l.engine.metrics.sentMessages.Inc()
 		l.failure = errors.Join(l.connection.Send(message), l.connection.Flush())
 	}
@@ -385,6 +392,8 @@ func (l *link) updateState() {
 		wakeTime = l.dialDeadline
 	case l.connection != nil && l.connection.HasOutput():
 		wakeTime = now
+	case l.connection != nil && l.queue.Len() > 0:
+		wakeTime = min(wakeTime, l.sendTime+coalescingInterval)
 	case needsDial && now < l.redialTime:
 		wakeTime = l.redialTime
 	case l.awaitsRedial && (len(l.drivers) > 0 || now < l.idleDeadline), needsDial && !e.redials.admit(l):

@@ -20,9 +20,9 @@ const (
 	// come from batches: an overloaded collector that prefers other work finishes ever fewer traces. Beyond longBatchTimeSlice
 	// that falls to a quarter, so that a drain delays no new trace. If no input is left, they get at least batchTimeSlice.
 	batchTimeSlice, longBatchTimeSlice = 25 * time.Millisecond, 250 * time.Millisecond
-	// An iteration advances the drivers of class batch that have no records for as long as its earlier work took, and at least
-	// for minYieldingTimeSlice. A flood of them therefore does not lengthen the iterations that an interactive trace waits for.
-	minYieldingTimeSlice = 10 * time.Millisecond
+	// While an interactive trace runs, an iteration advances the drivers of class batch that have no records for yieldingTimeSlice,
+	// and the others for at most twice that. A flood of them therefore does not lengthen the iterations that it waits for.
+	yieldingTimeSlice = 10 * time.Millisecond
 	// An iteration advances all drivers if their batches exceed maxWaitingBatchBytes.
 	maxWaitingBatchBytes = 128 << 20
 )
@@ -54,15 +54,15 @@ func (l *eventLoop) getDriverWork(d *driver) *driverWork {
 }
 
 // computeBatchTimeSlice returns for how long an iteration advances drivers with batches, after otherDuration of other work.
-func (l *eventLoop) computeBatchTimeSlice(otherDuration time.Duration, hasMoreInput bool) time.Duration {
+func (l *eventLoop) computeBatchTimeSlice(otherDuration, maxTimeSlice time.Duration, hasMoreInput bool) time.Duration {
 	timeSlice := max(min(2*otherDuration, longBatchTimeSlice), otherDuration/4, 1)
 	switch {
 	case l.batchBytes > maxWaitingBatchBytes:
 		return tracer.Never
 	case hasMoreInput:
-		return timeSlice
+		return min(timeSlice, maxTimeSlice)
 	}
-	return max(timeSlice, batchTimeSlice)
+	return min(max(timeSlice, batchTimeSlice), maxTimeSlice)
 }
 
 func (l *eventLoop) hasWork() bool {

@@ -18,6 +18,9 @@ func (q *Queue[Item]) Push(item *Item, isBatch bool) {
 // Len returns the number of items.
 func (q *Queue[Item]) Len() int { return len(q.interactive) + len(q.batch) }
 
+// HasInteractive reports whether any item is interactive.
+func (q *Queue[Item]) HasInteractive() bool { return len(q.interactive) > 0 }
+
 func (q *Queue[Item]) getFirstClass() *[]*Item {
 	if len(q.interactive) > 0 {
 		return &q.interactive

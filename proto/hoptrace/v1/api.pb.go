@@ -251,7 +251,7 @@ type CPUSupply int32
 
 const (
 	CPUSupply_cpu_sufficient CPUSupply = 0
-	// Less than half of a core.
+	// Less than 30% of a core.
 	CPUSupply_cpu_constrained CPUSupply = 1
 	// Less than 15% of a core. The collector owns no trace while a third of the collectors have cpu_sufficient.
 	CPUSupply_cpu_starved CPUSupply = 2
