@@ -19,11 +19,11 @@ Retries, `submission_id` and `Retry-After` therefore work for each trace as befo
 | Store the revision with each verdict | Not built. A controller of 0.3.0 would drop it when it archives. |
 | **A revision and an archive position** | Chosen. Nothing new is stored. |
 
-Each controller keeps the tags of the last 131,072 verdicts with the revision at which it saw each, which is never below the true one. If they reach back to the cursor, a resumption repeats at most the verdicts of one watch response.
+Each controller keeps the tags of the last 131,072 verdicts with their revisions. If they reach back to the cursor, a resumption repeats at most the verdicts of one entry of the log. The revision of the watch's response was used first, and a lagging controller then repeated older ones.
 Otherwise, as after a restart of that controller, it reads the archive from the position and then all decided traces in etcd. That skips nothing, because a verdict after the cursor was not archived at the cursor. It repeats those that
 were decided but not yet archived. So the stream is at least once.
 
-A vouch can roll the store back, after which revisions repeat. A token from before it is refused only while it is ahead of the store. `hoptrace batch` reads a trace by itself 10 s after its deadline, so it ends in that case too.
+After a rollback of the store, revisions repeat, so the cursor has the number of vouches. After the rollback of an external etcd or a sole member, it is refused only while it is ahead of the store. `hoptrace batch` reads a trace by itself 10 s after its deadline, so it ends in that case too.
 
 ## Results
 

@@ -31,4 +31,6 @@ Three controllers as processes. `strace` delayed the synchronizations, under abo
 | Each fsync takes 100 or 200 ms | 3.0 s in three runs | Not measured |
 | Each fsync of all three takes 200 ms | No change in 20 s | Succeeds. The followers' reads took over its 1 s |
 
+In `failover --scale 0.4` only the slow disk made the followers act, and every gate was zero.
+
 Readiness does not use the failure of heartbeats: over the quota all controllers would leave the load balancer, and reads still work there.

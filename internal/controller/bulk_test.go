@@ -100,7 +100,7 @@ func TestWatchVerdictsHasOnlyTheSelectedTraces(t *testing.T) {
 		}
 		defer resumed.Close()
 	}
-	mistyped, err := server.traces.WatchVerdicts(ctx, connect.NewRequest(&pb.WatchVerdictsRequest{ResumeToken: token[:20] + "x" + token[21:]}))
+	mistyped, err := server.traces.WatchVerdicts(ctx, connect.NewRequest(&pb.WatchVerdictsRequest{ResumeToken: token[:20] + "-_" + token[22:]}))
 	requireNoError(t, err)
 	mistyped.Receive()
 	requireError(t, mistyped.Err(), connect.CodeInvalidArgument, "resume_token")

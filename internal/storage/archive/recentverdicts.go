@@ -10,7 +10,7 @@ const maxRecentVerdictCount = 1 << 17
 
 type recentVerdict struct {
 	tag uint64
-	// revision is that of the first view that has the verdict.
+	// revision is that of the verdict's entry in the log.
 	revision          int64
 	tenant, submitter unique.Handle[string]
 }
@@ -22,22 +22,15 @@ type recentVerdicts struct {
 	startRevision int64
 }
 
-// add takes a verdict whose revision the next call of advance sets.
-func (r *recentVerdicts) add(tag uint64, tenant, submitter string) {
-	r.entries = append(r.entries, recentVerdict{tag: tag, tenant: unique.Make(tenant), submitter: unique.Make(submitter)})
-}
-
-// advance gives revision to the entries added since the last call, and discards the oldest ones.
-func (r *recentVerdicts) advance(revision int64) {
-	for index := len(r.entries) - 1; index >= 0 && r.entries[index].revision == 0; index-- {
-		r.entries[index].revision = revision
-	}
+// add discards the oldest entry beyond maxRecentVerdictCount. revision must not fall from one call to the next.
+func (r *recentVerdicts) add(tag uint64, revision int64, tenant, submitter string) {
+	r.entries = append(r.entries, recentVerdict{tag: tag, revision: revision, tenant: unique.Make(tenant), submitter: unique.Make(submitter)})
 	if excessCount := len(r.entries) - maxRecentVerdictCount; excessCount > 0 {
 		r.startRevision, r.entries = r.entries[excessCount-1].revision, r.entries[excessCount:]
 	}
 }
 
-// listAfter returns the entries that may have been stored after revision. isComplete is false if some have been discarded.
+// listAfter returns the entries that were stored after revision. isComplete is false if some have been discarded.
 func (r *recentVerdicts) listAfter(revision int64) (entries []recentVerdict, isComplete bool) {
 	first := sort.Search(len(r.entries), func(index int) bool { return r.entries[index].revision > revision })
 	return r.entries[first:], revision >= r.startRevision

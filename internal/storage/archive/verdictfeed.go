@@ -19,14 +19,14 @@ const (
 	FeedIdleInterval = time.Second
 )
 
-// ErrForeignCursor is returned for a cursor of another cluster, or from before a restore.
-var ErrForeignCursor = errors.New("it is from another cluster, or from before a restore")
+// ErrForeignCursor is returned for a cursor of another cluster, or from before a restore or a vouch.
+var ErrForeignCursor = errors.New("it is from another cluster, or from before a restore or a vouch")
 
 // VerdictCursor is a point in the order of verdicts, which every controller can continue from. The reader has had each
 // verdict that was stored up to Revision, and each of a trace before Position of the archive.
 type VerdictCursor struct {
-	ArchiveID, Position uint64
-	Revision            int64
+	ArchiveID, VouchCount, Position uint64
+	Revision                        int64
 }
 
 // VerdictPage has decided traces, and the cursor after them.
@@ -38,7 +38,7 @@ type VerdictPage struct {
 }
 
 // VerdictFeed returns each verdict after a cursor at least once. While the controller's recentVerdicts reach back to the cursor,
-// it repeats only some of the cursor's last moment. Otherwise it reads the archive from the cursor's position, and then all decided
+// it repeats at most those of one entry of the log. Otherwise it reads the archive from the cursor's position, and then all decided
 // traces in etcd, which repeats those that were not archived at the cursor. See journal/bulk-api.md.
 type VerdictFeed struct {
 	archive *Archive
@@ -61,14 +61,21 @@ func (a *Archive) OpenVerdictFeed(ctx context.Context, cursor *VerdictCursor, qu
 	if err != nil {
 		return nil, err
 	}
-	if feed.cursor = current.getCursor(); cursor != nil {
+	vouchCount, err := a.store.ReadVouchCount(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if feed.cursor = current.getCursor(vouchCount); cursor != nil {
 		feed.cursor = *cursor
+	}
+	if feed.cursor.VouchCount != vouchCount {
+		return nil, ErrForeignCursor
 	}
 	return feed, feed.startPass(current)
 }
 
-func (v *view) getCursor() VerdictCursor {
-	return VerdictCursor{ArchiveID: v.head.GetArchiveId(), Position: v.removedPosition, Revision: v.revision}
+func (v *view) getCursor(vouchCount uint64) VerdictCursor {
+	return VerdictCursor{ArchiveID: v.head.GetArchiveId(), VouchCount: vouchCount, Position: v.removedPosition, Revision: v.revision}
 }
 
 // startPass lists what lies between the cursor and target.
@@ -112,7 +119,7 @@ func (f *VerdictFeed) ReadPage(ctx context.Context) (page VerdictPage, err error
 		return VerdictPage{}, convertError(err)
 	}
 	if f.cursor.Position >= f.scanEnd && len(f.pending) == 0 {
-		f.cursor, f.target = f.target.getCursor(), nil
+		f.cursor, f.target = f.target.getCursor(f.cursor.VouchCount), nil
 	}
 	page.Cursor = f.cursor
 	return page, nil

@@ -75,6 +75,11 @@ func TestVerdictFeedSkipsNoVerdictAcrossControllersAndRestarts(t *testing.T) {
 		second.stop()
 		second.start()
 	}
+	otherHistory := start
+	otherHistory.VouchCount++
+	if _, err := first.OpenVerdictFeed(t.Context(), &otherHistory, index.Query{}); !errors.Is(err, archive.ErrForeignCursor) {
+		t.Errorf("error for another vouch count = %v, expected %v", err, archive.ErrForeignCursor)
+	}
 	restored := restoreIntoNewCluster(t, first.createBackup())
 	if _, err := restored.OpenVerdictFeed(t.Context(), &start, index.Query{}); !errors.Is(err, archive.ErrForeignCursor) {
 		t.Errorf("error after a restore = %v, expected %v", err, archive.ErrForeignCursor)

@@ -120,7 +120,6 @@ func (f *follower) load(ctx context.Context, snapshot *store.Snapshot) error {
 func (f *follower) publish(revision int64) {
 	published, _ := f.archive.view.get()
 	if f.isChanged {
-		f.next.recentVerdicts.advance(revision)
 		published = new(f.next)
 		f.next.segments, f.next.traces, f.next.finishedTags = published.segments.Copy(), published.traces.Copy(), published.finishedTags.Copy()
 		f.next.verdictTimes = published.verdictTimes.Copy()
@@ -152,6 +151,9 @@ func (f *follower) applyChange(change tracelog.Change) {
 		err = f.applyTrace(layout.TracePrefix, tag, change.Request, change.IsRemoved)
 	} else if change.Verdict != nil {
 		err = f.applyTrace(layout.VerdictPrefix, tag, change.Verdict, false)
+		if summary, isKnown := f.next.traces.Get(tag); isKnown {
+			f.next.recentVerdicts.add(tag, change.Revision, summary.Tenant, summary.Submitter)
+		}
 	}
 	if change.Request != nil || change.Active == nil && !change.IsRemoved {
 		err = errors.Join(err, f.applyTrace(layout.ActivePrefix, uint64(change.Tag), nil, change.Active == nil))
@@ -240,7 +242,6 @@ func (f *follower) applyTrace(prefix string, tag uint64, value []byte, isDeleted
 		index.AddVerdict(summary, stored.GetVerdictTime().AsTime(), verdict)
 		f.next.traces.Set(tag, summary)
 		f.next.verdictTimes.Set(tag, time.Now())
-		f.next.recentVerdicts.add(tag, summary.Tenant, summary.Submitter)
 	default:
 		return nil
 	}

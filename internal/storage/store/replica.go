@@ -109,7 +109,11 @@ func (r *replica) advance(revision int64) {
 	r.change(func() {
 		for index, event := range r.events {
 			if isNewEntry(event) {
+				earlierCount := len(r.changes)
 				r.changes = r.current.table.ApplyEntry(r.changes, entries[index])
+				for added := earlierCount; added < len(r.changes); added++ {
+					r.changes[added].Revision = event.Kv.ModRevision
+				}
 			} else if !r.current.table.NoteCheckpointWrite(event.Kv, event.Type == clientv3.EventTypeDelete) {
 				otherEvents, changeCounts = append(otherEvents, event), append(changeCounts, len(r.changes))
 			}

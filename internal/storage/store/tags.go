@@ -8,7 +8,6 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/curiocloud/hoptrace/internal/storage/etcdserver"
 	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
 	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
 	"github.com/curiocloud/hoptrace/internal/storage/store/traceid"
@@ -131,7 +130,7 @@ func (s *Store) incrementTagCounter(ctx context.Context) (*clientv3.TxnResponse,
 		if err != nil {
 			return nil, err
 		}
-		stored, vouchCount := kv.GetKeyValue(response.Responses[3]), response.Header.GetRaftTerm()/etcdserver.VouchTermStep
+		stored, vouchCount := kv.GetKeyValue(response.Responses[3]), countVouches(response.Header)
 		skip, err := layout.DecodeTagSkip(stored)
 		if err != nil || !needsSkip && vouchCount <= skip.VouchCount {
 			return response, err

@@ -104,6 +104,8 @@ type Change struct {
 	// Active is nil if the trace has finished, or IsRemoved is set.
 	Active    *ActiveTrace
 	IsRemoved bool
+	// Revision is that of the command's entry. The caller of ApplyEntry sets it.
+	Revision int64
 }
 
 type closure struct {
