@@ -64,8 +64,12 @@ func (a *Agent) reserveKey(key, owner uint64) bool {
 	if !found {
 		earlier, found = keys.previous[key]
 	}
-	isTaken := found && earlier.owner != owner && now <= earlier.time+mark.CompactKeyLifetime
-	if isTaken || len(keys.current) == maxSentKeyCount {
+	isTaken := found && now <= earlier.time+mark.CompactKeyLifetime
+	// A packet that arrived with the key that it leaves with has come back, as in a routing loop, and keeps its trace.
+	if isTaken && owner == key {
+		owner = earlier.owner
+	}
+	if (isTaken && earlier.owner != owner) || len(keys.current) == maxSentKeyCount {
 		return false
 	}
 	if keys.current == nil && keys.previous == nil {

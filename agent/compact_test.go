@@ -189,9 +189,10 @@ func TestOnlyOneTraceGetsTheCompactMarkForAKey(t *testing.T) {
 			{"a packet without a fingerprint", 0, f.receiveMarked(1), makeFingerprinted(0), false},
 			{"the first packet", 0, f.receiveMarked(1), packet, true},
 			{"an equal packet of its trace", 0, f.receiveMarked(2), packet, true},
+			{"the packet after a loop", 0, f.receiveCompact(makeCompact(10)), packet, true},
 			{"an equal packet of another network", 0, otherTrace, otherNetwork, true},
 			{"an equal packet of another trace", mark.CompactKeyLifetime, otherTrace, packet, false},
-			{"an equal packet with the compact mark", 0, f.receiveCompact(makeCompact(10)), packet, false},
+			{"a packet that translation has made equal", 0, f.receiveCompact(makeCompact(11)), packet, false},
 			{"an equal packet after the lifetime", time.Second, otherTrace, packet, true},
 		} {
 			f.advance(step.delay)

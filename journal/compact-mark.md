@@ -36,6 +36,7 @@ healthy paths, or the rounds would have to be so frequent that they cost more th
 | Deliveries can be compared with the marks of the previous poll | The slack grew with the interval, and 14% loss gave no sign before the end: 36.7 s | Ask the first hop, then the last; two deficits in a row are a sign: 15.4 s |
 | A reply is followed once its request is claimed | The reply to a single query left before the claim: inconclusive in every run | A sampler that waits for that very tuple watches the connection from the delivery |
 | A visit joins only its sender's leave | A restart of a middle hop left the next hop's visits unjoined: `no_loss` in 0 of 8 runs, against 8 on Geneve | After a restart, a packet that has no equal joins the leave of the hop before: 6 of 8 |
+| The nearest leave in time gives a visit its hop index | A packet in a routing loop passes a link again within the clocks' uncertainty. A healthy link was named in 8 of 8 runs. | Equal marks are matched across hop indexes, and by position if the times would make an arrival follow its own leave |
 
 A false mark on a packet that equals a marked one cannot be told from it at the receiver. Only a query of the sender's ring for every delivered mark could, so it is an assumption.
 

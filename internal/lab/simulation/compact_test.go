@@ -73,6 +73,7 @@ func TestTwoWayTracesOverCompactLinks(t *testing.T) {
 	for name, testCase := range map[string]struct{ flowWords, faultLines, expected string }{
 		"the only reply precedes every claim": {"packets_per_second=2 start=15s end=15.5s", "", "outcome=no_loss"},
 		"the only reply is denied":            {"packets_per_second=2 start=15s end=15.5s", "network-fault id=f kind=drop switch_id=a reason=acl_deny flows=2147483649\n", "outcome=denied reply_site=a"},
+		"a loop through the first hop":        {"packets_per_second=50", "network-fault id=f kind=loop switch_id=r\n", "outcome=dropped forward_site=r"},
 		"the middle hop restarts":             {"packets_per_second=50", "tracer-fault id=f kind=restart_agent switches=r start=12s\n", "outcome=no_loss"},
 		"the middle hop's agent stops":        {"packets_per_second=50", "tracer-fault id=f kind=stop_agent switches=r start=12s end=14s\n", "outcome=no_loss"},
 	} {
@@ -80,6 +81,27 @@ func TestTwoWayTracesOverCompactLinks(t *testing.T) {
 			script := formatTwoWayScript(seed, testCase.flowWords, testCase.faultLines) + expectationSeparator + "\ntrace-1 " + testCase.expected
 			if failures := runScriptText(t, script).Failures; len(failures) > 0 {
 				t.Errorf("%s, seed %d: failures = %v, expected none", name, seed, failures)
+			}
+		}
+	}
+}
+
+// Each turn of a packet has the same fingerprint, and follows the last sooner than the clocks can tell.
+func TestLoopOverCompactLinksNamesNoHealthyLink(t *testing.T) {
+	for _, switchID := range []string{"b", "c"} {
+		for _, fault := range []string{"", "kind=retransmit switch_id=a delay=50ms", "kind=drop switch_id=b on_link probability=0.02"} {
+			for seed := 1; seed <= 3; seed++ {
+				script := fmt.Sprintf("settings seed=%d arm_ahead record_delay.p50=200ms record_delay.p99=2s agent_delay=2ms\nflow packets_per_second=30\n", seed) +
+					" stage switch_ids=a link=vxlan\n stage switch_ids=b link=vxlan\n stage switch_ids=c link=vxlan\n stage switch_ids=d\n" +
+					compactTraceLine + "network-fault id=loop kind=loop switch_id=" + switchID + "\n"
+				if fault != "" {
+					script += "network-fault id=fault " + fault + "\n"
+				} else {
+					script += expectationSeparator + "\ntrace-1 outcome=dropped forward_site=b"
+				}
+				if failures := runScriptText(t, script).Failures; len(failures) > 0 {
+					t.Errorf("loop at %s with %q, seed %d: failures = %v, expected none", switchID, fault, seed, failures)
+				}
 			}
 		}
 	}

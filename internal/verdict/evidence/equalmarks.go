@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// One trace may give the compact mark to several equal packets: a retransmission, or a stream with a constant payload. No
-// receiver can tell them apart, and neither can the tenant. This file matches their arrivals to their leaves one to one, so the
+// One trace may give the compact mark to several equal packets: a retransmission, a stream with a constant payload, or one
+// packet in a loop. No receiver can tell them apart, and neither can the tenant. This file matches their arrivals to their leaves one to one, so the
 // number of those that vanished is exact. Order and time decide which of them did.
 
 // timedRecord is a record of the log with its estimated time on the collector's clock.
@@ -22,40 +25,100 @@ type timedRecord struct {
 // equalPackets is the records of one linkKey at both ends of the links from its sender.
 type equalPackets struct{ leaves, arrivals []timedRecord }
 
-// matchEqualMarks corrects the packet IDs of the joined visits, one hop after the other.
+// matchFunction returns the index of the leave of each arrival, and whether no other would do. Both lists are ordered by time.
+type matchFunction func(leaves, arrivals []timedRecord) (indexes []int, isCertain bool)
+
+// visitID identifies a joined visit.
+type visitID struct {
+	epoch  *Epoch
+	number mark.PacketID
+}
+
+// visitMatch is the leave that the arrival of a visit is matched to.
+type visitMatch struct {
+	key                    linkKey
+	leave                  timedRecord
+	isCertain              bool
+	isVisiting, isResolved bool
+}
+
+// matchEqualMarks corrects the packet IDs and hop indexes of the joined visits.
 func (l *Log) matchEqualMarks() {
 	if !l.join.hasEqualMarks {
 		return
 	}
-	var maxHopIndex uint32
-	for _, traits := range l.traits {
-		maxHopIndex = max(maxHopIndex, traits.getHopIndex())
-	}
-	for hopIndex := range maxHopIndex {
-		for _, packets := range l.collectEqualPackets(hopIndex) {
-			l.matchByPeer(packets)
+	byKey := l.collectEqualPackets()
+	// A packet in a loop passes a link again sooner than the clocks can tell, and the times may then make an arrival follow its own leave.
+	for _, match := range []matchFunction{matchInOrder, matchByPosition} {
+		matches := map[visitID]*visitMatch{}
+		for key, packets := range byKey {
+			l.matchByPeer(key, packets, match, matches)
 		}
+		l.join.cyclicKeys = map[linkKey]bool{}
 		for _, run := range l.runs {
 			for index := range run.records {
-				if held := &run.records[index]; held.visitNumber != 0 && l.traits[held.eventIndex].getHopIndex() == hopIndex+1 {
-					visit := l.epochs[run.epochIndex].visits.joined[held.visitNumber]
-					held.packetID, held.isInterchangeable = visit.packetID, visit.isInterchangeable
-				}
+				l.resolveVisit(visitID{l.epochs[run.epochIndex], run.records[index].visitNumber}, matches)
+			}
+		}
+		if len(l.join.cyclicKeys) == 0 {
+			break
+		}
+	}
+	for _, run := range l.runs {
+		for index := range run.records {
+			if held := &run.records[index]; held.visitNumber != 0 {
+				l.relabelRecord(held, l.epochs[run.epochIndex].visits.joined[held.visitNumber])
 			}
 		}
 	}
 }
 
-// collectEqualPackets returns the compact leaves with hopIndex, and the arrivals that have joined them.
-func (l *Log) collectEqualPackets(hopIndex uint32) map[linkKey]equalPackets {
+// relabelRecord gives held the packet ID and the hop index of visit.
+func (l *Log) relabelRecord(held *storedRecord, visit joinedVisit) {
+	held.packetID, held.isInterchangeable = visit.packetID, visit.isInterchangeable
+	if event := l.events[held.eventIndex]; event.GetHopIndex() != visit.hopIndex {
+		if len(l.events)+2 > maxTableSize {
+			l.join.hasStaleHopIndexes = true
+			return
+		}
+		event = proto.CloneOf(event)
+		event.HopIndex = visit.hopIndex
+		held.eventIndex = l.internEvent(event)
+	}
+}
+
+// resolveVisit derives the packet ID and the hop index of a visit from its matched leave, and first those of that leave's visit.
+func (l *Log) resolveVisit(id visitID, matches map[visitID]*visitMatch) {
+	match := matches[id]
+	if match == nil || match.isResolved {
+		return
+	}
+	if match.isVisiting {
+		l.join.cyclicKeys[match.key] = true
+		return
+	}
+	match.isVisiting = true
+	leave := match.leave
+	previous := joinedVisit{packetID: leave.packetID, hopIndex: l.traits[leave.eventIndex].getHopIndex()}
+	if leave.visitNumber != 0 {
+		l.resolveVisit(visitID{leave.epoch, leave.visitNumber}, matches)
+		previous = leave.epoch.visits.joined[leave.visitNumber]
+	}
+	visit := id.epoch.visits.joined[id.number]
+	visit.packetID, visit.hopIndex = previous.packetID, min(previous.hopIndex+1, mark.MaxHopIndex)
+	visit.isInterchangeable = previous.isInterchangeable || !match.isCertain
+	id.epoch.visits.joined[id.number], match.isResolved = visit, true
+}
+
+// collectEqualPackets returns the compact leaves, and the arrivals that have joined them, ordered by time.
+func (l *Log) collectEqualPackets() map[linkKey]equalPackets {
 	byKey := map[linkKey]equalPackets{}
 	for _, run := range l.runs {
 		epoch := l.epochs[run.epochIndex]
 		for index := range run.records {
 			held := &run.records[index]
 			event := l.events[held.eventIndex]
-			isLeave := event.GetHasCompactMark() && event.GetHopIndex() == hopIndex
-			isArrival := held.visitNumber != 0 && event.GetKind() == pb.EventKind_arrive && event.GetHopIndex() == hopIndex+1
+			isLeave, isArrival := event.GetHasCompactMark(), held.visitNumber != 0 && event.GetKind() == pb.EventKind_arrive
 			if (!isLeave && !isArrival) || !epoch.clock.IsKnown() {
 				continue
 			}
@@ -73,18 +136,22 @@ func (l *Log) collectEqualPackets(hopIndex uint32) map[linkKey]equalPackets {
 			byKey[key] = packets
 		}
 	}
+	compareTimes := func(left, right timedRecord) int {
+		return cmp.Or(cmp.Compare(left.estimate, right.estimate), cmp.Compare(left.visitNumber, right.visitNumber))
+	}
+	for _, packets := range byKey {
+		slices.SortStableFunc(packets.leaves, compareTimes)
+		slices.SortStableFunc(packets.arrivals, compareTimes)
+	}
 	return byKey
 }
 
-// matchByPeer matches the leaves to each switch with the arrivals there. A switch to which none was sent has taken over the
-// address of the first.
-func (l *Log) matchByPeer(packets equalPackets) {
+// matchByPeer adds to matches the arrivals at each switch, matched with the leaves to it. A switch to which none was sent has taken
+// over the address of the first.
+func (l *Log) matchByPeer(key linkKey, packets equalPackets, match matchFunction, matches map[visitID]*visitMatch) {
 	if len(packets.leaves) == 0 {
 		return
 	}
-	compareTimes := func(left, right timedRecord) int { return cmp.Compare(left.estimate, right.estimate) }
-	slices.SortStableFunc(packets.leaves, compareTimes)
-	slices.SortStableFunc(packets.arrivals, compareTimes)
 	leavesByPeer, arrivalsByPeer := map[string][]timedRecord{}, map[string][]timedRecord{}
 	for _, leave := range packets.leaves {
 		peer := l.events[leave.eventIndex].GetPeer()
@@ -99,13 +166,20 @@ func (l *Log) matchByPeer(packets equalPackets) {
 	}
 	for peer, arrivals := range arrivalsByPeer {
 		leaves := leavesByPeer[peer]
-		indexes, isCertain := matchInOrder(leaves, arrivals)
+		indexes, isCertain := match(leaves, arrivals)
 		for index, arrival := range arrivals {
-			leave, visit := leaves[indexes[index]], arrival.epoch.visits.joined[arrival.visitNumber]
-			visit.packetID, visit.isInterchangeable = leave.packetID, leave.isInterchangeable || !isCertain
-			arrival.epoch.visits.joined[arrival.visitNumber] = visit
+			matches[visitID{arrival.epoch, arrival.visitNumber}] = &visitMatch{key: key, leave: leaves[indexes[index]], isCertain: isCertain}
 		}
 	}
+}
+
+// matchByPosition gives the first arrival the first leave, and so on. Unless records are missing, no arrival then precedes its leave.
+func matchByPosition(leaves, arrivals []timedRecord) (indexes []int, isCertain bool) {
+	indexes = make([]int, len(arrivals))
+	for index := range indexes {
+		indexes[index] = min(index, len(leaves)-1)
+	}
+	return indexes, len(arrivals) == len(leaves) || len(leaves) == 1
 }
 
 // matchInOrder returns the index of the leave of each arrival. Both lists are ordered by time, and the result keeps that order.

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -78,6 +79,10 @@ type joinState struct {
 	inboundLeaves map[linkKey][]compactLeave
 	// hasEqualMarks is set if a key has several leaves.
 	hasEqualMarks bool
+	// cyclicKeys has the keys whose arrivals could not be matched, because records are missing in a loop.
+	cyclicKeys map[linkKey]bool
+	// hasStaleHopIndexes is set once the table of events had no space for a corrected hop index.
+	hasStaleHopIndexes bool
 	// isDecided is set once no verdict can rest on further records.
 	isDecided     bool
 	unjoinedCount int
@@ -103,7 +108,7 @@ func (l *Log) makeLinkKey(senderID string, flowIndex uint16, fingerprint uint32)
 // addCompactLeave notes leave, a record of epoch, for the visits of later hops.
 func (l *Log) addCompactLeave(epoch *Epoch, leave *storedRecord) {
 	hopIndex := l.traits[leave.eventIndex].getHopIndex()
-	if leave.fingerprint == 0 || hopIndex == mark.MaxHopIndex {
+	if leave.fingerprint == 0 {
 		return
 	}
 	if l.join.leaves == nil {
@@ -261,9 +266,15 @@ func (v *epochVisits) contradicts(watermark *pb.Watermark) bool {
 	return false
 }
 
-// listUnjoinedArrivals returns the keys of the visits that have joined no leave.
+// listUnjoinedArrivals returns the keys of the visits that have joined no leave, or possibly the wrong one.
 func (l *Log) listUnjoinedArrivals() map[linkKey]bool {
 	keys := map[linkKey]bool{}
+	maps.Copy(keys, l.join.cyclicKeys)
+	if l.join.hasStaleHopIndexes {
+		for key := range l.join.leaves {
+			keys[key] = true
+		}
+	}
 	for _, epoch := range l.epochs {
 		for index := range epoch.visits.unjoined {
 			if held := &epoch.visits.unjoined[index]; held.event.GetKind() == pb.EventKind_arrive {

@@ -297,11 +297,15 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 		kind: event.GetKind(), link: event.GetLink(), hopIndex: event.GetHopIndex(), peer: event.GetPeer(),
 		fragmentOffset: event.GetFragmentOffset(), fragmentLength: event.GetFragmentLength(), isFlooded: event.GetIsFlooded(), isRouted: event.GetIsRouted(),
 		addressedSwitchID: event.GetAddressedSwitchId(), isAddressed: event.GetIsAddressed(),
-		hasCompactMark: event.GetHasCompactMark(), markMissing: event.GetMarkMissing() && !event.GetHasCompactMark(),
+		hasCompactMark: event.GetHasCompactMark(), markMissing: event.GetMarkMissing(),
 		receiveDelayed: event.GetReceiveDelayed(), receiveDelayExponent: event.GetReceiveDelayExponent(),
 		reason: drop.GetReason(), queue: drop.GetQueue(), mtu: drop.GetMtu(), isRuleUnknown: drop.GetIsRuleUnknown(),
 		ruleID: drop.GetRuleId(), ruleGroup: drop.GetRuleGroup(), ruleText: drop.GetRuleText(),
 		ruleName: drop.GetRuleName(), isDefaultDeny: drop.GetIsDefaultDeny(), allowGroups: drop.GetAllowGroups(), detail: drop.GetDetail(),
+	}
+	if key.hasCompactMark {
+		// A later hop could get no higher index.
+		key.markMissing = key.hopIndex == mark.MaxHopIndex
 	}
 	index, found := l.eventIndexes[key]
 	if !found {
