@@ -78,3 +78,21 @@ func TestHeldTracesKeepEveryPromise(t *testing.T) {
 		}
 	}
 }
+
+func TestTraceThatIsHeldUntilItsDeadlineGivesNoAllClear(t *testing.T) {
+	t.Parallel()
+	text := strings.ReplaceAll(buildFloodScript("arm_ahead switch_mark_budget=100", ""), "window=1m deadline=5m", "window=20s deadline=40s")
+	script, err := ReadScript(strings.NewReader(text))
+	testrequire.NoError(t, err)
+	outcome, incompleteCount := Run(script.Schedule), 0
+	for index, trace := range outcome.History.Traces {
+		verdict := trace.Final.GetVerdict()
+		incompleteCount += countIf(verdict.GetReason() == pb.InconclusiveReason_sample_incomplete)
+		if verdict.GetOutcome() == pb.Outcome_no_loss && verdict.GetDirections()[0].GetMarkedCount() != 90 {
+			t.Errorf("trace %d: %s; expected no_loss only for a whole sample", index+1, trace.Final.GetSummary())
+		}
+	}
+	if len(outcome.Failures) > 0 || incompleteCount == 0 {
+		t.Errorf("failures = %v with %d incomplete samples, expected none with some", outcome.Failures, incompleteCount)
+	}
+}
