@@ -1,0 +1,53 @@
+# The compact mark in the Linux agent
+
+## Problem
+
+With real guests and default settings, 0 of 20 traces on plain VXLAN and 0 of 8 on OVN at an MTU of 1,442 had the right answer. No packet of a bulk TCP flow could be marked,
+because the kernel passes buffers of up to 45 segments. [compact-mark](compact-mark.md) has the protocol; this is the kernel's side.
+
+## Decisions
+
+| question | choice | rejected |
+|---|---|---|
+| Which ports are tunnels | An array by UDP port, filled from the interfaces | Fixed ports: flannel's 8472 gave `records_incomplete` |
+| Which TTLs are marked | 32 to 160, and from 224 | A lower one: the marked packet would pass routers that drop its neighbours. Only 64: it excludes 128 and 255 for no reason. |
+| Keys of marks | A hash table that evicts nothing, swept every 5 s | An LRU table forgets keys under load. An array of times without keys would refuse 1.4% of the marks at 15,000 live keys (calculated). |
+| One segment of a buffer | Redirect to a macvlan interface with `gso_max_segs 1`, and back from below it | A veth queues the segments, so later buffers overtake them. Marking whole buffers spends a cap of 300 on 7 of them. |
+| The slot after the tunnel's receive offload | Restore it by flow and sequence number, from 16 entries for each CPU | Keeping the segment out of the buffer: every means either changes the packet or reorders it |
+| Two marks in one merged buffer | The first hop keeps a flow's marks 64 KB or 10 ms apart | Chained slots, over which every later program would loop |
+| Whether VXLAN flooded a packet | Hold its leave for one round, and count the peers that got a copy | The forwarding database does not show how many default peers there are without a dump |
+
+The queue guard reads the qdiscs at each refresh. The programs cannot read the length of a lockless qdisc, so a queue that fills between two refreshes can still get one split buffer for each mark.
+
+## What failed
+
+| guess | how it showed | fix |
+|---|---|---|
+| What loads on Linux 7.3 loads on 6.1 | The port's program took 4,017 steps of the verifier on 7.3, and over 1,000,000 on 6.1. It had taken 878,369 there before. | Copying the event onto itself makes the verifier forget its constants: under 55,000 steps on 6.1 and 6.12 |
+| Parsing again would let the verifier forget the first parse; fewer branches in the loop would help | 718,108 steps on 6.12, and over 770,000 with fewer branches. The second parse was itself the cause. | Removed |
+| A drop's reason is a reason | Behind a shaper, 65 of 152 marks had no outcome. On 7.3, segmentation overwrites the qdisc's reason in `skb->cb` with the offset of the MAC header. | Such a reason is read as `QDISC_DROP`. That also repaired the counts of UDP buffers. |
+| A buffer is dropped once | `tbf` frees the buffer without a reason before its segments, so 9 of 50 drops were `unknown` | The segment's drop replaces the buffer's |
+| `skb->mark` stays in the host | VXLAN with `gbp` sends it in its header, and a router that filters by group policy dropped the marked packet | Such a host uses `skb->tc_index` |
+
+## Results
+
+`connectors/vxlan-matrix` has 20 of 20 cells right (three runs), and `connectors/ovn-default-mtu-matrix` 8 of 8 (two runs on 6.12). The guests lost no packet that no fault explains.
+
+`BenchmarkPath`, on 4 cores of a busy Xeon VM with Linux 7.3, at 10 marks a second. Medians of 7 alternating rounds for VXLAN and 5 for Geneve, with their ranges. Both hosts share one kernel.
+The VXLAN underlay segments every buffer, and the Geneve one passes them whole.
+
+| agents | VXLAN, Gbit/s | 32 KB write, p99 µs | Geneve, Gbit/s | 32 KB write, p99 µs |
+|---|---|---|---|---|
+| Off | 5.9 (4.6 to 7.0) | 87 (66 to 111) | 21.7 (15.7 to 24.9) | 30 (24 to 65) |
+| Idle | 5.4 (4.0 to 6.0) | 91 (78 to 130) | 19.5 (17.2 to 22.5) | 41 (29 to 48) |
+| One mark, then only counters and fingerprints | 4.9 (4.3 to 5.7) | 138 (111 to 160) | not run | |
+| Tracing | 4.2 (3.4 to 4.8) | 156 (103 to 165) | 18.3 (12.7 to 18.7) | 46 (39 to 68) |
+
+**The goal of 2% is missed:** in the median round, tracing cost 26% on VXLAN (37% in an earlier run) and 16% on Geneve, on a path that the CPU limits. The split's own share is below this noise. Most of the
+delay comes without any split, from the counter and the fingerprint of each segment at the receiver: the median write took 74 µs after one mark and 71 µs with marks, against 47 µs. That path is the one to shorten next.
+
+## Open
+
+- The fragments of a datagram arrive as separate compact visits. A host that reassembles them keeps one slot, and the others should become gaps. This is not tested.
+- Physical NICs, and the depth of the transmit recursion over a VLAN on a bond, are not tested.
+- In a bridge that stands in for the macvlan interface, the host's own bridge rules see the segments.
