@@ -32,7 +32,13 @@ retransmissions, because the product assumes that no falsely marked packet equal
 | A probe that plain VXLAN cannot carry was counted as sent | Another trace of the flow reported `unsampled_loss` | 4 of 3,000 | `withheld-probes-are-not-sent` |
 | The drain that checks whether the datapath runs waited for packets with the compact mark | An untrue `hop_stalled` | 3 of 1,500 | None; it was the stand-in's |
 | A visit was joined only with the clocks of both epochs, and within 55 s | Late records were lost after a restart, a long stall or an outage of the collectors | 20 of 1,500 | None; the random schedules of the tests have them |
+| An epoch that had ended before a collector saw it was taken not to read the compact mark | An untrue `mark_lost` | 283 of 139,401 | `ended-epoch-may-read-compact-marks` |
 | The two ends of a link counted an unclaimed packet differently | A false `missing_count` for a wildcard | 1 of 20,000 | None |
+
+The first long run, `--compact-links --situation any --seed 3000000`, had 139,401 schedules and 874,845 traces in 29 minutes on 4 cores. No verdict named a healthy
+hop or link, and none said `no_loss` of a flow that lost packets; a timer tracer would have given 144,311 wrong verdicts. 344 schedules failed, most by the untrue `mark_lost` above.
+The other findings were 27 of unattached records, 29 of other untrue reasons or counts, 9 of equal packets that were taken for one another, and 2 of a `no_loss` that omitted a delivered
+reply. Each kind that is still open has a schedule in `testdata/saved`.
 
 Wrong guesses of the lab itself: it took a fingerprint rule, which has no tag, for the standing log rule, and so believed that
 hops were armed. It paired equal packets by their order, which fails when the first precedes the arming. It converted the times of recovered
