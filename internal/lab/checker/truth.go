@@ -128,7 +128,9 @@ func (e *event) receives(sent *event) bool {
 }
 
 // hasPeer reports whether e names switchID, or is a Sent event whose address switchID had taken over.
-func (e *event) hasPeer(switchID string) bool { return e.Peer == switchID || e.getReceiver() == switchID }
+func (e *event) hasPeer(switchID string) bool {
+	return e.Peer == switchID || e.getReceiver() == switchID
+}
 
 // getReceiver returns the switch at which the link of a Sent event ends.
 func (e *event) getReceiver() string { return cmp.Or(e.Receiver, e.Peer) }
