@@ -37,13 +37,16 @@ because they probe it anyway, and the inventory at a quarter of the outage, up t
 
 ## Shapes, in place of an incremental summary
 
-The profile of a summary is flat: 15 passes, of which the largest takes 17%. Their results depend on the watermarks and the clock samples, which change with nearly every report. So an incremental
+The profile of a summary is flat: the largest of its passes takes 17%. Their results depend on the watermarks and the clock samples, which change with nearly every report. So an incremental
 form would have needed a second version of each pass, and was not built.
 
 Most packets have the epochs, events and flows of an earlier one. The checks for copies, other ports and shared marks now run once for each such shape, and three inner loops no longer copy records.
 Summaries took 6 to 28% less time in two alternating runs of four traces, 19% on average. All 247 saved schedules gave the same history, and `TestSummaryByShapesEqualsThatOfEveryPacket` holds the two equal.
 
 ## What is left
+
+`peak` at a scale of 0.11 with one collector, 34 traces/s for 70 s, side by side with bfea19f9 and three seeds: the collector took 0.25, 0.24 and 0.24 cores against 0.29, 0.28 and 0.27.
+That includes other changes of the same time, such as heartbeats and compact marks. The third pair shared its cores with tests.
 
 One collector at 68 traces/s of `peak`, on 4 busy cores, took 6.9 ms a trace after these steps. The target is 2.5.
 
