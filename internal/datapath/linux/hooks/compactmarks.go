@@ -130,6 +130,12 @@ func (a assembler) reserveCompactKey(event, found, key bpf.Memory, refused bpf.L
 		}
 		// Of two owners that find a key free at once, only one adds it.
 		a.JumpIf(reserved, isStored(ebpf.UpdateNoExist))
+		// A packet that arrived with the key that it leaves with has come back, as in a routing loop, and keeps its trace.
+		a.If(found.Field("Owner").Equals(key.Field("PacketHash")), func() {
+			earlier := bpf.Lookup[compactKeyUse](a.Builder, a.tables.compactKeys, key, refused)
+			a.If(earlier.Field("ExpiryTime").IsAbove(event.Field("Time")), func() { a.Set(found.Field("Owner"), earlier.Field("Owner")) })
+			a.Set(use.Field("Owner"), found.Field("Owner"))
+		})
 		a.requireFreeKey(event, key, use.Field("Owner"), refused)
 		a.JumpIf(refused, bpf.Not(isStored(ebpf.UpdateExist)))
 	})
