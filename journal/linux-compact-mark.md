@@ -48,6 +48,6 @@ delay comes without any split, from the counter and the fingerprint of each segm
 
 ## Open
 
-- The fragments of a datagram arrive as separate compact visits. A host that reassembles them keeps one slot, and the others should become gaps. This is not tested.
+- The fragments of a datagram arrive as separate compact visits. A host that reassembles them keeps one slot, and the others become gaps.
 - Physical NICs, and the depth of the transmit recursion over a VLAN on a bond, are not tested.
 - In a bridge that stands in for the macvlan interface, the host's own bridge rules see the segments.

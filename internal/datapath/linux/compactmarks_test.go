@@ -19,6 +19,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/switchtest"
+	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -454,5 +455,32 @@ func TestCopiesThatVXLANFloodsAreRecordedAsFlooded(t *testing.T) {
 	o.sendUntilMarked(t, 1, o.newDatagramSender(t, client, server))
 	if count := o.collectors[0].countMatchingRecords(pb.EventKind_leave, func(logged record) bool { return logged.GetIsFlooded() }); count != 2 {
 		t.Errorf("the records are %v, expected 2 flooded leaves", o.collectors[0].records)
+	}
+}
+
+// The gateway's connection tracking reassembles the datagram, which keeps the slot of one fragment.
+func TestFragmentsWithCompactMarksAreNeverSilentlyLost(t *testing.T) {
+	const fragmentCount = 3
+	o := startOverlay(t, overlayConfig{hasGateway: true})
+	tuple := o.getFlow(flow.UDP)
+	client, unused := o.traceFlow(t, flow.UDP, 1)
+	// The server sees the translated source address.
+	var server net.Conn
+	requireSuccess(t, unused.Close(), o.hosts[2].guest.Do(func() (err error) {
+		server, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(tuple.Destination, tuple.DestinationPort)))
+		return err
+	}))
+	defer server.Close()
+	o.sendUntilMarked(t, 1, func() { transferData(t, client, server, make([]byte, 2*o.guestMTU+100)) })
+	for index, c := range o.collectors {
+		hasLeave := map[mark.PacketID]bool{}
+		leaveCount := c.countMatchingRecords(pb.EventKind_leave, func(logged record) bool {
+			hasLeave[logged.PacketID] = true
+			return true
+		})
+		silentCount := c.countMatchingRecords(pb.EventKind_arrive, func(logged record) bool { return !hasLeave[logged.PacketID] })
+		if c.countRecords(pb.EventKind_arrive) != fragmentCount || leaveCount != fragmentCount || (silentCount > 0) != (c.gapCount > 0) {
+			t.Errorf("host %d has %d gaps and the records %v, expected %d arrivals and leaves, and a gap only for a visit without a leave", index, c.gapCount, c.records, fragmentCount)
+		}
 	}
 }
