@@ -70,10 +70,18 @@ func (g *grantPlanner) topUpIDs(grants []*pb.Grant, takers []*origin) []*pb.Gran
 		isForwardRunning = isForwardRunning || (!o.isReply() && gateways == nil && unusedCount > rate*minTopUpInterval.Seconds())
 		o.session.pollStatus(max(minTopUpInterval, computeDuration(max(1, unusedCount-heldCount/2), rate)))
 	}
-	if !isDue {
+	reserveCount := packetCap / lateReserveDivisor
+	// The last few IDs would otherwise go to the forward sampler once the replies have ended, after a pause that spoils its sample.
+	isLastRound := !isForwardRunning && gateways == nil && forwardBudget == 0 && freeCount <= reserveCount
+	if !isDue && !isLastRound {
 		return grants
 	}
-	if reserveCount := packetCap / lateReserveDivisor; isForwardRunning && freeCount > reserveCount {
+	if isLastRound {
+		for index := range shares {
+			shares[index].maxUnusedCount += float64(freeCount)
+		}
+	}
+	if isForwardRunning && freeCount > reserveCount {
 		freeCount -= reserveCount
 	} else if isForwardRunning {
 		for index := range shares {

@@ -106,3 +106,12 @@ func TestLoopOverCompactLinksNamesNoHealthyLink(t *testing.T) {
 		}
 	}
 }
+
+func TestWildcardOverALoadBalancerGetsNoIDAfterItsSample(t *testing.T) {
+	for seed := range 8 {
+		script := strings.Replace(formatTwoWayScript(seed, "packets_per_second=100 source_port_count=500", ""), "switch_ids=b\n", "switch_ids=b,b2,b3\n", 1)
+		if failures := runScriptText(t, script+expectationSeparator+"\ntrace-1 outcome=no_loss").Failures; len(failures) > 0 {
+			t.Errorf("seed %d: failures = %v, expected none", seed, failures)
+		}
+	}
+}
