@@ -72,6 +72,8 @@ const (
 	QualifiedResults
 	// AdviceByObstacle: The wording leads with the largest loss, and advises only what can help.
 	AdviceByObstacle
+	// GrantsShowMatches: A predicted origin with a grant of several IDs had matched.
+	GrantsShowMatches
 )
 
 // formatRanges has the first and the last format of each rule.
@@ -107,6 +109,7 @@ var formatRanges = [...]struct{ first, last uint32 }{
 	WildcardCounts:        {5, FormatVersion},
 	QualifiedResults:      {5, FormatVersion},
 	AdviceByObstacle:      {5, FormatVersion},
+	GrantsShowMatches:     {5, FormatVersion},
 }
 
 // AppliesTo reports whether evidence with formatVersion is judged with r.

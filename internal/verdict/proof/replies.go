@@ -213,6 +213,12 @@ func (p *Prover) isUnusedPrediction(originIndex int) bool {
 	}
 	sampling := p.GetSampling(originIndex)
 	isFollower := origin.GetFollowsDeliveries()
+	// Until it has matched, an origin gets one ID at a time. Its switch and the collector may both have forgotten that it had.
+	if isFollower && p.Applies(fact.GrantsShowMatches) && slices.ContainsFunc(p.Evidence.GetGrants(), func(grant *pb.Grant) bool {
+		return int(grant.GetOriginIndex()) == originIndex && grant.GetPacketIds().GetCount() > 1
+	}) {
+		return false
+	}
 	// An epoch that ended without a report may have delivered a packet, and marked its reply.
 	if sampling.LacksFinalWatermark && len(sampling.Hop.Epochs) > 1 && slices.ContainsFunc(p.Evidence.GetEvents(), func(event *pb.Event) bool {
 		return event.GetKind() == pb.EventKind_leave && event.GetPeer() == origin.GetSwitchId()
