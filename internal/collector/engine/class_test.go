@@ -66,6 +66,10 @@ func TestInteractiveTraceIsAdvancedAndSentBeforeAFlood(t *testing.T) {
 	if len(agent.statuses) == 0 || len(agent.statuses) > floodCount/2 || mark.Tag(agent.statuses[0].GetTag()) != floodCount+1 || !hasMoreWork {
 		t.Errorf("the first iteration sent %d requests, expected that of the interactive trace first and few others", len(agent.statuses))
 	}
+	// The node iterates without a pause while there is more work.
+	for iterationCount := 0; iterationCount < floodCount && hasMoreWork; iterationCount++ {
+		hasMoreWork = w.RunIteration(false)
+	}
 	if w.runFor(time.Second); len(agent.statuses) <= floodCount {
 		t.Errorf("%d requests were sent in the end, expected over %d", len(agent.statuses), floodCount)
 	}
