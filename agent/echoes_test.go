@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,11 +14,14 @@ import (
 // fakeUnderlay answers each echo at once. An empty holderID stands for no answer at the shared address.
 type fakeUnderlay struct {
 	*fixture
+	mutex                           sync.Mutex
 	holderID                        string
 	isStandbyRunning, cannotAskOnce bool
 }
 
 func (u *fakeUnderlay) SendEcho(echo agent.Echo) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
 	switch {
 	case !echo.IsShared && u.cannotAskOnce:
 		u.cannotAskOnce = false
@@ -28,6 +32,12 @@ func (u *fakeUnderlay) SendEcho(echo agent.Echo) bool {
 		u.ReceiveEchoReply(echo, u.holderID)
 	}
 	return true
+}
+
+func (u *fakeUnderlay) apply(change func(*fakeUnderlay)) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	change(u)
 }
 
 // The change lasts from 2.25 s to 3.25 s, and the check from 0 to 5.25 s.
@@ -49,9 +59,9 @@ func TestAddressPeriods(t *testing.T) {
 			u.fixture = newFixture(t, agent.Config{EchoSender: u}, &fakeDatapath{})
 			u.subscribeWith(&pb.Subscribe{AddressChecks: []*pb.AddressCheck{{Peer: "peer", SilentSwitchId: "standby"}}})
 			u.advance(2250 * time.Millisecond)
-			testCase.change(u)
+			u.apply(testCase.change)
 			u.advance(time.Second)
-			u.holderID, u.isStandbyRunning = "peer", false
+			u.apply(func(u *fakeUnderlay) { u.holderID, u.isStandbyRunning = "peer", false })
 			u.advance(2 * time.Second)
 			u.fetchRecords()
 			var periods []string
