@@ -331,8 +331,15 @@ func TestShaperThatSegmentsABufferDropsTheMarkedSegment(t *testing.T) {
 	o.collectors[0].openSampler(tuple.Selector(), markCount, 200)
 	tuple.Network = conformance.Network
 	o.collectors[1].claimFlow(tuple)
+	// A listener for each connection could not bind, because a child of a parallel test holds the previous one until its exec.
+	var listener net.Listener
+	requireSuccess(t, o.hosts[1].guest.Do(func() (err error) {
+		listener, err = net.Listen("tcp", netip.AddrPortFrom(tuple.Destination, tuple.DestinationPort).String())
+		return err
+	}))
+	defer listener.Close()
 	// Each new connection starts with a window that overflows the shaper.
-	o.sendUntilMarked(t, markCount, func() { o.sendFirstWindow(t) })
+	o.sendUntilMarked(t, markCount, func() { o.sendFirstWindow(t, listener) })
 	receiver := o.collectors[1]
 	dropCount := receiver.countMatchingRecords(pb.EventKind_error, func(logged record) bool { return logged.GetDrop().GetReason() == pb.DropReason_queue_full })
 	if leaveCount := receiver.countRecords(pb.EventKind_leave); dropCount == 0 || dropCount+leaveCount != markCount || receiver.gapCount > 0 {
@@ -340,21 +347,14 @@ func TestShaperThatSegmentsABufferDropsTheMarkedSegment(t *testing.T) {
 	}
 }
 
-// sendFirstWindow transfers the initial congestion window of a new connection to the destination of getFlow.
-func (o *overlay) sendFirstWindow(t testing.TB) {
-	tuple := o.getFlow(flow.TCP)
-	var listener net.Listener
-	destination := netip.AddrPortFrom(tuple.Destination, tuple.DestinationPort).String()
-	requireSuccess(t, o.getEnds()[1].guest.Do(func() (err error) {
-		listener, err = net.Listen("tcp", destination)
-		return err
-	}))
-	client, err := o.hosts[0].guest.DialTCP(destination)
+// sendFirstWindow transfers the initial congestion window of a new connection to listener.
+func (o *overlay) sendFirstWindow(t testing.TB, listener net.Listener) {
+	client, err := o.hosts[0].guest.DialTCP(listener.Addr().String())
 	requireSuccess(t, err)
 	server, err := listener.Accept()
 	requireSuccess(t, err)
 	transferData(t, client, server, make([]byte, 9*o.guestMTU))
-	requireSuccess(t, client.Close(), server.Close(), listener.Close())
+	requireSuccess(t, client.Close(), server.Close())
 }
 
 func TestBuffersStayWholeBeforeAShortQueue(t *testing.T) {
