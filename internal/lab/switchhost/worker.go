@@ -168,6 +168,7 @@ func (w *worker) runRound() roundResult {
 		defer runtime.UnlockOSThread()
 		defer func(startTime time.Duration) { w.cpuTime += readThreadTime() - startTime }(readThreadTime())
 	}
+	startTime := w.fleet.clock.Now()
 	events, err := w.poller.poll()
 	w.fail(err)
 	hasBacklog := len(events) == maxEventCount
@@ -192,8 +193,11 @@ func (w *worker) runRound() roundResult {
 		queue.completeDrains()
 	}
 	w.draining = w.draining[:0]
-	switch emissionCount := w.emitPackets(); {
-	case hasBacklog || emissionCount == maxEmissionCount:
+	emissionCount := w.emitPackets()
+	// An inbox is read whole, so its backlog shows only in the length of the round.
+	hasInboxBacklog := w.fleet.trunks != nil && w.fleet.clock.Now()-startTime > w.fleet.pollInterval
+	switch {
+	case hasBacklog || hasInboxBacklog || emissionCount == maxEmissionCount:
 		return roundBacklogged
 	case len(events)+len(tasks)+emissionCount > 0:
 		return roundComplete
