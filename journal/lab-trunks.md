@@ -47,3 +47,15 @@ ran all that time. `thin_after` sends one packet in 8 from 6 s after the last ma
 The runs also differ in the length of the outage, in the product's build, and in the second one's bursts, which add packets. So they show the direction and not the size of the gain.
 
 Stopping such flows was rejected: a trace may resume marking, and would then see no traffic.
+
+## At full size
+
+On an idle AMD EPYC VM of 32 vCPUs, one run each, with trunks:
+
+| `incident` | verdicts a second | all waits p99 | guests' largest lag |
+|---|---|---|---|
+| whole, a16ab61a, seed 4101 | 176 in the worst minute | 146 s | 2.2 s |
+| 70 s of arrivals, no node killed, **6 collectors**, a later build, seed 4102 | all 440 | 35.3 s | 0.13 s |
+
+I had taken the switches for the limit. In a third run with 3 collectors, 55 s in, each used 2 cores and the two that were read had 3,100 traces queued, while the switches took 14.5 cores and 15% of the machine
+was idle. The later build also lets a worker that overruns its round take all processors, since an inbox showed no backlog; that gain was not measured alone.

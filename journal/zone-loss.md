@@ -22,3 +22,24 @@ At `--scale 0.05` and 0.03, on Geneve with space for the 16-byte mark, before th
 - **89% of the live traces were conclusive.** A lossy link into a pair with a dead member is 12% of them, and under a quarter of those were answered.
 - `dead_switch_wait_p99_s` was 53 to 60 s.
 - The acknowledgement p99 stayed at the clients' failover delay of 0.7 s for the whole outage.
+
+## On 32 vCPUs
+
+An idle AMD EPYC VM, one run each. The host took up to 4 of its cores in the first two. The shortened run has a 90 s outage and 110 s of arrivals.
+
+| | `--scale 0.406`, a16ab61a, seed 4101 | the same, shortened, a later build, seed 4102 | `--scale 0.2`, that build and seed |
+|---|---|---|---|
+| 1. gates | **16 wrong verdicts** | zero | zero |
+| 2. conclusive, worst overlay | **84.1%** | **87.5%** | 99.5% |
+| 3. engineers: refused; acknowledgement p99; wait p99 | 0; **2.8 s; infinite** | 0; 0.87 s; **infinite** | 0; 0.44 s; **64 s** |
+| 4. verdicts a second; wait p99; small tenants refused | **130 of 406; infinite; 19,995** | **166; infinite; 430** | **185 of 200**; 23 s; 0 |
+| 5. notice; rows; dead switch wait p99 | 9.7 s; 1; **111 s** | 9.5 s; 1; **104 s** | 9.7 s; 1; 18 s |
+| 6. marks a second | 8,746 | 10,016 | 7,204 |
+| 7. cores; GiB | 13.2; 10.2 | 14.9; 10.9 | 14.1; 8.2 |
+| the guests' largest lag | 8.8 s | 13.9 s | 1.2 s |
+
+**`--scale 0.406` does not fit.** The machine had 25 to 29 busy cores, 17 of them in the switches, and the switches' queues discarded about a million datagrams. Only two of
+the 16 wrong verdicts were printed. Both are untrue reasons at routers, `mark_lost` and `records_incomplete`, and their cause was not found: the history was not kept.
+The comparison without automation was not run.
+
+At `--scale 0.2`, 64 of the 92 misses are `mark_unverified`. Where such misses were inspected, at a smaller scale, a link lost 2% of a sample of 60.
