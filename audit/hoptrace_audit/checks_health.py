@@ -107,7 +107,8 @@ def find_early_end_problem(history: History, trace: Json, duration: float) -> st
     is_whole_denial = verdict["outcome"] == "denied" and any(
         direction["marked_count"] >= MIN_DENIED_COUNT and "delivered_count" not in direction and len(direction["loss_sites"]) == 1
         for direction in lossy_directions)
-    if not is_sparse and not is_whole_denial and not any(direction["marked_count"] >= MIN_MARKED_COUNTS[direction["direction"]] for direction in lossy_directions):
+    has_enough_marks = any(direction["marked_count"] >= MIN_MARKED_COUNTS[direction["direction"]] for direction in lossy_directions)
+    if not is_sparse and not is_whole_denial and not has_enough_marks:
         return f"{marked_count} marked packets"
     return f"{duration:.1f} s of loss" if verdict["end_cause"] == "lasting_loss" and duration < MIN_LOSS_DURATION else None
 
