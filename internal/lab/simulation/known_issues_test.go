@@ -14,7 +14,7 @@ const forwardTraceLine = "trace tag=1 submit_time=8s packet_cap=300 marks_per_se
 // knownIssue is a script that passes, with expectedVerdict if that is set. With trigger appended, it fails with expectedCause.
 type knownIssue struct{ script, trigger, expectedVerdict, expectedCause string }
 
-func runScriptText(t *testing.T, text string) Outcome {
+func runScriptText(t testing.TB, text string) Outcome {
 	t.Helper()
 	script, err := ReadScript(strings.NewReader("settings seed=1 arm_ahead\n" + text))
 	testrequire.NoError(t, err)
