@@ -90,7 +90,7 @@ real_network:
       vxlan_server: true
       trace: {deadline: 25s}
       start: 3s
-      expect: {outcome: inconclusive, reason: mark_lost, at: hv-b}
+      expect: {outcome: inconclusive, reason: hop_unreachable, at: vxlan-peer.vxlan}
 
     # The kill of ovs-nat falls into these samples, and its silence must not be blamed on it or on its link.
     # The outcome of during-kill is no_loss if marking is held before a marked packet is lost, and inconclusive otherwise.

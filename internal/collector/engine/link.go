@@ -13,6 +13,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
 	"github.com/curiocloud/hoptrace/internal/util/classqueue"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -55,7 +56,7 @@ const (
 )
 
 var (
-	errUnknownSwitch = errors.New("the inventory has no such switch")
+	errUnknownSwitch = errors.New(fact.UnknownSwitchDetail)
 	errNoAnswer      = fmt.Errorf("no answer to a request: %w", os.ErrDeadlineExceeded)
 	errNoHandshake   = fmt.Errorf("no answer to the handshake: %w", os.ErrDeadlineExceeded)
 	errWriteTimeout  = fmt.Errorf("the switch did not read a request within %s", writeTimeout)

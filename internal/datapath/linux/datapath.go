@@ -61,6 +61,10 @@ type datapath struct {
 	paths       *pathmtu.Table
 	ovnReader   ovn.Reader
 
+	liveness livenessChecks
+	// flushMutex is held during a flush of events.
+	flushMutex sync.Mutex
+
 	drainMutex sync.Mutex // Guards drains.
 	drains     []drainRequest
 
@@ -96,8 +100,9 @@ type datapath struct {
 // run serves collectors until ctx ends or the host is unsupported. The programs end with it, and forwarding goes on.
 func run(ctx context.Context, c *config, process *agentprocess.Process) (err error) {
 	d := &datapath{
-		config: c, logger: process.Logger, wake: make(chan struct{}, 1), visits: map[[mark.Size]byte]*visit{},
-		rules: newRuleTable(), heldSends: map[mark.Tag][]heldSend{}, counters: counterTable{entries: map[uint64]*counterEntry{}},
+		config: c, logger: process.Logger, wake: make(chan struct{}, 1), liveness: livenessChecks{wake: make(chan struct{}, 1)},
+		visits: map[[mark.Size]byte]*visit{},
+		rules:  newRuleTable(), heldSends: map[mark.Tag][]heldSend{}, counters: counterTable{entries: map[uint64]*counterEntry{}},
 		ovnReader: ovn.Reader{Host: c.ovnHost, SwitchID: process.GetSwitchID()},
 		explainer: ovn.Explainer{Host: c.ovnHost, NorthboundAddresses: c.northboundAddresses}, explanations: newExplanationQueue(),
 		portNames: newPortNameChecks(),
@@ -174,6 +179,7 @@ func (d *datapath) runDatapath(ctx context.Context, listenPort uint16) error {
 	})
 	// A round must not abandon its flush, whose end the next one would take for its own.
 	group.Go(func() error { return d.runRounds(ctx, eventContext) })
+	group.Go(func() error { return d.runLivenessChecks(ctx, eventContext) })
 	group.Go(func() error { return d.runRefreshes(ctx) })
 	group.Go(func() error { return nftrace.WatchChanges(ctx, func() { sendSignal(d.ruleChanges) }) })
 	group.Go(func() error { return d.runExplanations(ctx) })
@@ -182,7 +188,7 @@ func (d *datapath) runDatapath(ctx context.Context, listenPort uint16) error {
 	group.Go(func() error { return d.paths.Run(ctx) })
 	group.Go(func() error { return d.runKeyExpiry(ctx) })
 	err := group.Wait()
-	if d.hooks.WaitForPrograms() == nil && d.events.Flush(eventContext) == nil {
+	if d.flushEvents(eventContext) == nil {
 		d.tracer.EndOffers()
 	}
 	stopEvents()

@@ -32,6 +32,10 @@ type drainRequest struct {
 
 // Drain implements agent.Datapath.
 func (d *datapath) Drain(tag mark.Tag, done func()) {
+	if tag == agent.AnyTag {
+		d.liveness.add(done)
+		return
+	}
 	d.drainMutex.Lock()
 	defer d.drainMutex.Unlock()
 	d.drains = append(d.drains, drainRequest{tag: tag, requestTime: d.clock.Now(), done: done})
@@ -66,10 +70,7 @@ func (d *datapath) runRounds(ctx, eventContext context.Context) error {
 
 // runRound reads all that the kernel has done up to startTime, settles the visits and finishes the drains that this allows.
 func (d *datapath) runRound(ctx, eventContext context.Context, previousTime, startTime time.Duration) (hasWork bool, err error) {
-	if err := d.hooks.WaitForPrograms(); err != nil {
-		return false, err
-	}
-	if err := d.events.Flush(eventContext); err != nil {
+	if err := d.flushEvents(eventContext); err != nil {
 		return false, err
 	}
 	if err := d.view.Load().checkUnderlays(); err != nil {
@@ -146,7 +147,7 @@ func (d *datapath) finishDrains(completeTime time.Duration, earliestArrivals map
 		if !drain.isStarted && drain.requestTime < completeTime {
 			drain.isStarted, drain.awaited = true, awaited[drain.tag]
 		}
-		hasEarlierVisit := drain.tag != agent.AnyTag && slices.ContainsFunc([]mark.Tag{drain.tag, compactTag}, func(tag mark.Tag) bool {
+		hasEarlierVisit := slices.ContainsFunc([]mark.Tag{drain.tag, compactTag}, func(tag mark.Tag) bool {
 			earliest, hasVisit := earliestArrivals[tag]
 			return hasVisit && earliest <= drain.requestTime
 		})

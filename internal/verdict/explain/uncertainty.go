@@ -166,6 +166,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		if fact.FindCertificateRefusal(cause.GetDetail()) != "" {
 			return "Check that the ca.pem of " + hop + " trusts the collector's certificate and does not revoke it, and that the switch's clock is right. Then rerun the trace."
 		}
+		if strings.Contains(cause.GetDetail(), fact.UnknownSwitchDetail) {
+			return "If " + hop + " runs an agent, add it to the inventory and rerun the trace. If it is a tunnel endpoint without one, the trace ends there: capture the flow on it."
+		}
 		return "Check whether " + hop + " is up and its agent is reachable, then rerun the trace. It may still be forwarding."
 	case pb.InconclusiveReason_records_incomplete:
 		if isAllOnLink(result, cause) && w.trace.GetVerdict().GetEndCause() == pb.EndCause_deadline_reached {

@@ -2,6 +2,9 @@ package fact
 
 import "regexp"
 
+// UnknownSwitchDetail is the error of a connection to a switch that the inventory does not list.
+const UnknownSwitchDetail = "the inventory has no such switch"
+
 // certificateAlert matches how crypto/tls words a peer's alert about a certificate. Evidence keeps only an error's text.
 var certificateAlert = regexp.MustCompile(`remote error: tls: [a-z ]{0,12}certificate(?: authority| required)?`)
 
