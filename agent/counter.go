@@ -144,7 +144,7 @@ func (a *Agent) readCounters(t *trace, watermark *pb.Watermark) {
 		case a.config.Offload != nil && c.sent:
 			reading.PacketCount = a.config.Offload.CountMatches(c.installation.rule.ID)
 		case a.config.Offload != nil:
-			// The datapath leaves out every packet with the compact mark, and the hooks have counted the unclaimed ones.
+			// The datapath leaves out each compact mark that it has passed to the hooks, and those have counted the unclaimed ones.
 			reading.PacketCount += a.config.Offload.CountMatches(c.installation.rule.ID)
 		case c.sent:
 			reading.MarkedCount = new(markedCount - c.initialMarkedCount)

@@ -139,7 +139,7 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 	if packet.HasCompactMark && a.config.HasCompactMarks {
 		visit = a.arriveCompact(makeArrival(peer, link, packet), packet)
 	}
-	if visit.isCountedAsMarked() {
+	if visit.IsCountedAsMarked() {
 		a.keepFingerprints(tunnelEnd{peer: peer}, packet, true)
 		return visit
 	}

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/curiocloud/hoptrace/agent/conformance"
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
@@ -177,10 +179,8 @@ func startOverlay(t *testing.T, config overlayConfig) *overlay {
 
 // claimFlow makes the trace log the packets of tuple that arrive with a compact mark.
 func (c *collector) claimFlow(tuple flow.Tuple) {
-	c.requestTime++
 	claim := &pb.Claim{ClaimId: 1, Flow: &pb.NetworkFlow{Network: tuple.Network, Flow: tuple.Selector().Proto()}, Since: c.status.GetReplyTime(), HopIndex: 1}
-	request := &pb.Subscribe{Tag: c.tag, DriverId: 1, RequestTime: c.requestTime, Lease: int64(time.Hour), FlushInterval: int64(time.Hour), Claims: []*pb.Claim{claim}, ClaimEpoch: c.status.GetEpoch()}
-	requireSuccess(c, c.connection.Send(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{request}}))
+	c.sendRequest(&pb.Subscribe{Claims: []*pb.Claim{claim}, ClaimEpoch: c.status.GetEpoch()})
 	c.receiveUntil(func() bool { return len(c.status.GetClaims()) > 0 })
 }
 
@@ -428,11 +428,66 @@ func TestUnfollowedCompactMarkIsAGap(t *testing.T) {
 	}
 }
 
+// addFalseMarks makes the router give each packet for the second host a TTL in the range of the compact mark.
+func (o *overlay) addFalseMarks(t testing.TB) {
+	_, err := o.router.Run(strings.NewReader("table ip lab { chain raise { type filter hook postrouting priority 0; oifname uplink1 ip ttl set 180; }; }"), "nft", "--file", "-")
+	requireSuccess(t, err)
+}
+
+func TestUnclaimedCompactMarksAreCountedAsUnmarked(t *testing.T) {
+	const packetCount = 5000
+	for name, isPaused := range map[string]bool{"running agent": false, "paused agent that loses events": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// IPv6 datagrams with one payload have one fingerprint.
+			o := buildOverlay(t, overlayConfig{hasIPv6Guests: true})
+			o.addFalseMarks(t)
+			o.startAgents(t, "--ring-kib=256")
+			tuple, sender, receiver := o.getFlow(flow.UDP), o.collectors[0], o.collectors[1]
+			client, server := connectAddresses(t, o.getEnds(), flow.UDP, netip.AddrPortFrom(tuple.Source, tuple.SourcePort), netip.AddrPortFrom(tuple.Destination, tuple.DestinationPort))
+			sendEqual := func() { transferData(t, client, server, []byte("equal")) }
+			sender.openSampler(tuple.Selector(), 1, 200)
+			o.sendUntilMarked(t, 1, sendEqual)
+			tuple.Network = conformance.Network
+			request := &pb.Subscribe{Counters: []*pb.Counter{{Peer: "hv0", Flows: []*pb.NetworkFlow{tuple.Proto()}}}}
+			// askReceiver returns the counts of the packets since startTime.
+			askReceiver := func(startTime int64) (*pb.CounterReading, *pb.FingerprintAnswer) {
+				receiver.subscribe()
+				request.FingerprintQueries = []*pb.FingerprintQuery{{
+					QueryId: uint64(receiver.requestTime), Peer: "hv0", Flow: tuple.Proto(), Fingerprint: sender.records[1].Fingerprint, Start: startTime, End: receiver.status.GetReplyTime(),
+				}}
+				receiver.fetchAfter(request)
+				return receiver.watermark.GetCounters()[0], receiver.watermark.GetFingerprintAnswers()[0]
+			}
+			receiver.sendRequest(request)
+			var startTime int64
+			waitUntil(t, "the counter and the ring have started", func() bool {
+				if receiver.fetch(); len(receiver.watermark.GetCounters()) == 0 {
+					return false
+				}
+				startTime = receiver.status.GetReplyTime()
+				_, answer := askReceiver(startTime)
+				return answer.CompleteSince != nil && answer.GetCompleteSince() <= startTime
+			})
+
+			if isPaused {
+				requireSuccess(t, o.hosts[1].agent.Pause())
+			}
+			for range packetCount {
+				sendEqual()
+			}
+			requireSuccess(t, o.hosts[1].agent.SendSignal(unix.SIGCONT))
+			if reading, answer := askReceiver(startTime); reading.GetPacketCount() != packetCount || answer.GetPacketCount() != packetCount {
+				t.Errorf("the counter reads {%v} and the ring answers {%v}, expected %d packets in both", reading, answer, packetCount)
+			}
+		})
+	}
+}
+
 func TestCompactMarksBeyondAPeersRateAreAGap(t *testing.T) {
 	t.Parallel()
 	o := buildOverlay(t, overlayConfig{})
-	_, err := o.router.Run(strings.NewReader("table ip lab { chain raise { type filter hook postrouting priority 0; oifname uplink1 ip ttl set 180; }; }"), "nft", "--file", "-")
-	requireSuccess(t, err)
+	o.addFalseMarks(t)
 	o.startAgents(t, "--metrics-address=127.0.0.1:7482")
 	client, server := connectAddresses(t, o.getEnds(), flow.TCP, netip.AddrPortFrom(o.getGuestAddress(0, false), 4000), netip.AddrPortFrom(o.getGuestAddress(1, false), 5000))
 	receiver := &fixture{host: o.hosts[1].Host}

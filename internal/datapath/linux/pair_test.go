@@ -201,8 +201,13 @@ func (c *collector) receiveUntil(isDone func() bool) {
 }
 
 func (c *collector) subscribe(samplers ...*pb.Sampler) {
+	c.sendRequest(&pb.Subscribe{Samplers: samplers})
+}
+
+// sendRequest completes request, and returns when the agent has answered it.
+func (c *collector) sendRequest(request *pb.Subscribe) {
 	c.requestTime++
-	request := &pb.Subscribe{Tag: c.tag, DriverId: 1, RequestTime: c.requestTime, Lease: int64(time.Hour), FlushInterval: int64(time.Hour), Samplers: samplers}
+	request.Tag, request.DriverId, request.RequestTime, request.Lease, request.FlushInterval = c.tag, 1, c.requestTime, int64(time.Hour), int64(time.Hour)
 	requireSuccess(c, c.connection.Send(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{request}}))
 	c.receiveUntil(func() bool { return c.status.GetRequestTime() == c.requestTime })
 }
@@ -219,8 +224,11 @@ func (c *collector) openSampler(selector flow.Selector, markCount uint32, marksP
 func (c *collector) getSampler() *pb.SamplerStatus { return c.status.GetSamplers()[0] }
 
 // fetch returns when a watermark has passed the packets that were sent before the call.
-func (c *collector) fetch() {
-	c.subscribe()
+func (c *collector) fetch() { c.fetchAfter(&pb.Subscribe{}) }
+
+// fetchAfter is fetch for a watermark that answers request.
+func (c *collector) fetchAfter(request *pb.Subscribe) {
+	c.sendRequest(request)
 	minTime := c.status.GetReplyTime()
 	requireSuccess(c, c.connection.Send(&pb.CollectorMessage{Fetches: []*pb.Fetch{{Tag: c.tag}}}))
 	c.receiveUntil(func() bool {

@@ -165,10 +165,15 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 	case event.Kind == hooks.Marked:
 		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, logged: d.tracer.ArriveMarked(carried, &packet)})
 	case event.Kind == hooks.Arrived && isForeign:
+		d.hooks.RemoveFingerprint(event)
 		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, isForeign: true})
 	case event.Kind == hooks.Arrived:
 		packet.IsAddressed = d.isAddressed(view, event)
-		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, logged: d.tracer.ArriveFromTunnel(peer, link, encodedMark, &packet), hasUnknownSource: view.peers[event.Peer.Get()] == ""})
+		logged := d.tracer.ArriveFromTunnel(peer, link, encodedMark, &packet)
+		if logged.IsCountedAsMarked() {
+			d.hooks.RemoveFingerprint(event)
+		}
+		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, logged: logged, hasUnknownSource: view.peers[event.Peer.Get()] == ""})
 	case event.Kind == hooks.Decapsulated || isForeign:
 		d.tracer.DeclareLostRecords(carried.Tag, packet.Time, packet.Time)
 		return

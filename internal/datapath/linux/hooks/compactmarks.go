@@ -189,8 +189,9 @@ func hasCompactLifetime(event bpf.Memory) bpf.Condition {
 	return bpf.All(isCompactLifetime(event.Field("OuterLifetime")), event.Field("OrdinaryLifetime").IsNot(0))
 }
 
-// followCompactArrival reports the packet of event, which p has parsed and which has a compact mark, and opens its slot.
-func (a assembler) followCompactArrival(p *parser, event bpf.Memory) {
+// followCompactArrival reports the packet of event, which p has parsed and which has a compact mark, and opens its slot. It
+// jumps to reported if the agent will get that event.
+func (a assembler) followCompactArrival(p *parser, event bpf.Memory, reported bpf.Label) {
 	a.Block(func(end bpf.Label) {
 		a.Block(func(unfollowed bpf.Label) {
 			a.Block(func(bpf.Label) {
@@ -216,7 +217,7 @@ func (a assembler) followCompactArrival(p *parser, event bpf.Memory) {
 			a.Set(event.Field("HasCompactMark"), bpf.Constant(1))
 			a.startFlowCounter(event)
 			a.countFlow(event)
-			a.reportEvent(event, Arrived)
+			a.tryReportEvent(event, Arrived, reported)
 			a.Jump(end)
 		})
 		a.countFlow(event)

@@ -79,9 +79,10 @@ func (a assembler) requireScope(event bpf.Memory, uncovered bpf.Label) {
 	})
 }
 
-// appendFingerprint adds the unmarked tunnel packet of event to a ring. It must follow requireScope and setFingerprint.
+// appendFingerprint adds the tunnel packet of event to a ring, if a scope covers it. It must follow setFingerprint.
 func (a assembler) appendFingerprint(event bpf.Memory) {
 	a.Block(func(end bpf.Label) {
+		a.requireScope(event, end)
 		linkKey := a.Save(bpf.Constant(uint64(fingerprint.Multiplier)))
 		for _, name := range []string{"Peer", "Source", "Destination"} {
 			a.mixBytes(linkKey, event.Field(name))
@@ -107,7 +108,24 @@ func (a assembler) appendFingerprint(event bpf.Memory) {
 		a.If(event.Field("SegmentCount").IsAbove(bpf.Constant(math.MaxUint16)), func() { a.Clear(entry.Field("Fingerprint")) })
 		a.Set(entry.Field("Segments"), event.Field("SegmentCount").ShiftLeft(16).Or(event.Field("Size").Subtract(event.Field("HeaderSize")).Mask(math.MaxUint16)))
 		a.Exchange(entry.Field("Stamp"), position.Plus(1))
+		a.Set(event.Field("RingNumber"), ring.Plus(1))
+		a.Set(event.Field("RingStamp"), position.Plus(1))
 	})
+}
+
+// RemoveFingerprint takes the packet of arrival out of its ring. A compact mark may be false, so the programs add each such packet.
+func (h *Hooks) RemoveFingerprint(arrival *Event) {
+	if arrival.RingNumber == 0 {
+		return
+	}
+	entries := h.getRingEntries(int(arrival.RingNumber) - 1)
+	// No position of this entry has the new stamp. An entry that has been overwritten keeps its own.
+	atomic.CompareAndSwapUint32(&entries[(arrival.RingStamp-1)%uint32(len(entries))].Stamp, arrival.RingStamp, arrival.RingStamp-1)
+}
+
+func (h *Hooks) getRingEntries(ring int) []ringEntry {
+	entryCount := len(h.tables.sharedRingEntries) / ringCount
+	return h.tables.sharedRingEntries[ring*entryCount:][:entryCount]
 }
 
 // scopeTable has the number of FingerprintScopes that share each entry of the kernel's table.
@@ -230,8 +248,8 @@ func (h *Hooks) ReadFingerprints(links []Link, start, end time.Duration, visit f
 // scanRing calls visit for the entries of ring from start on, newest first. It returns start, or if the ring has overwritten
 // entries that may be as late, a time after those.
 func (h *Hooks) scanRing(ring int, start time.Duration, visit func(ringEntry)) (completeSince time.Duration) {
-	entryCount := uint64(len(h.tables.sharedRingEntries) / ringCount)
-	entries, head := h.tables.sharedRingEntries[uint64(ring)*entryCount:][:entryCount], &h.tables.shared.RingHeads[ring].Position
+	entries, head := h.getRingEntries(ring), &h.tables.shared.RingHeads[ring].Position
+	entryCount := uint64(len(entries))
 	completeSince = math.MaxInt64
 	for position := atomic.LoadUint64(head); position > 0; position-- {
 		shared := &entries[(position-1)%entryCount]
@@ -244,7 +262,7 @@ func (h *Hooks) scanRing(ring int, start time.Duration, visit func(ringEntry)) (
 		case isOverwritten:
 			return completeSince
 		case !isWritten:
-			// Its program is still running.
+			// Its program is still running, or it has been removed.
 		case time.Duration(entry.Time) < start:
 			return start
 		default:

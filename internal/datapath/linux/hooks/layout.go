@@ -187,7 +187,10 @@ type Event struct {
 	HasFragmentationOffload uint8
 	// HasCompactMark is 1 for a packet that Arrived or was Sent with a compact mark.
 	HasCompactMark uint8
-	_              [3]byte
+	// RingNumber is 1 plus the ring that has an entry for the packet, or 0. RingStamp is that entry's Stamp.
+	RingNumber uint8
+	_          [6]byte
+	RingStamp  uint32
 }
 
 // slot holds the mark of a packet while it is in the switch. The packet carries the slot's index in skb->mark.

@@ -74,9 +74,14 @@ func (a assembler) setTime(event bpf.Memory) {
 
 // reportEvent appends event to the ring buffer as kind, or counts it as lost.
 func (a assembler) reportEvent(event bpf.Memory, kind EventKind) {
-	a.Block(func(end bpf.Label) {
+	a.Block(func(end bpf.Label) { a.tryReportEvent(event, kind, end) })
+}
+
+// tryReportEvent is reportEvent that jumps to reported unless the ring buffer is full.
+func (a assembler) tryReportEvent(event bpf.Memory, kind EventKind, reported bpf.Label) {
+	a.Block(func(bpf.Label) {
 		a.Set(event.Field("Kind"), bpf.Constant(kind))
-		a.JumpIf(end, a.Call(asm.FnRingbufOutput, bpf.Map(a.tables.events), event.Address(), bpf.Constant(event.Size()), bpf.Constant(0)).Is(0))
+		a.JumpIf(reported, a.Call(asm.FnRingbufOutput, bpf.Map(a.tables.events), event.Address(), bpf.Constant(event.Size()), bpf.Constant(0)).Is(0))
 		a.AddAtomically(a.getGlobal("LostEventCount"), bpf.Constant(1))
 	})
 }

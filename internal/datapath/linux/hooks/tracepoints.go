@@ -151,14 +151,10 @@ func (a assembler) buildTransmitEnd() {
 		})
 		event := a.takeTransmission(plainTransmission, done)
 		a.JumpIf(done, isRefused)
-		// The receiver may not count an unmarked packet whose own TTL is that of a compact mark.
-		a.If(bpf.All(event.Field("PortIndex").Is(0), bpf.Any(bpf.Not(mayArriveAsCompact(event)), event.Field("HasCompactMark").IsNot(0))), func() {
-			a.countOnTunnel(event)
-			a.Block(func(uncovered bpf.Label) {
-				a.JumpIf(uncovered, bpf.As[uint8](event.Field("SentMark"), 0).Or(event.Field("HasCompactMark")).IsNot(0))
-				a.requireScope(event, uncovered)
-				a.appendFingerprint(event)
-			})
+		a.If(event.Field("PortIndex").Is(0), func() {
+			// A receiver that claims the flow does not count an unmarked packet whose own TTL is that of a compact mark.
+			a.If(bpf.Any(bpf.Not(mayArriveAsCompact(event)), event.Field("HasCompactMark").IsNot(0)), func() { a.countOnTunnel(event) })
+			a.If(bpf.As[uint8](event.Field("SentMark"), 0).Or(event.Field("HasCompactMark")).Is(0), func() { a.appendFingerprint(event) })
 		})
 		a.IfElse(event.Field("Time").Is(0), func() { a.countFlow(event) }, func() {
 			a.countMarkedSend(event)

@@ -37,15 +37,14 @@ func (a assembler) buildUnderlayIngress() {
 		a.Block(func(bpf.Label) {
 			a.JumpIf(done, a.Call(asm.FnMapLookupElem, bpf.Map(a.tables.foreignAddresses), event.Field("OuterDestination").Address()).IsNot(0))
 		})
-		a.If(hasCompactLifetime(event), func() {
-			describeArrival()
-			a.followCompactArrival(p, event)
-			a.Jump(done)
-		})
-		a.countFlow(event)
-		a.countOnTunnel(event)
-		a.requireScope(event, done)
 		a.appendFingerprint(event)
+		a.IfElse(hasCompactLifetime(event), func() {
+			a.hideFromVerifier(event)
+			describeArrival()
+			a.followCompactArrival(p, event, done)
+		}, func() { a.countFlow(event) })
+		// The agent counts a reported compact mark, unless a trace has claimed it.
+		a.countOnTunnel(event)
 	})
 	a.Return(bpf.Continue)
 }
