@@ -16,8 +16,8 @@ because the kernel passes buffers of up to 45 segments. [compact-mark](compact-m
 | The slot after the tunnel's receive offload | Restore it by flow and sequence number, from 16 entries for each CPU | Keeping the segment out of the buffer: every means either changes the packet or reorders it |
 | Two marks in one merged buffer | The first hop keeps a flow's marks 64 KB or 10 ms apart | Chained slots, over which every later program would loop |
 | Whether VXLAN flooded a packet | Hold its leave for one round, and count the peers that got a copy | The forwarding database does not show how many default peers there are without a dump |
-
-The queue guard reads the qdiscs at each refresh. The programs cannot read the length of a lockless qdisc, so a queue that fills between two refreshes can still get one split buffer for each mark.
+| Whether a qdisc has room for the segments | Its limit from each refresh, and its length from the kernel's memory at each split. For the lockless `pfifo_fast`, the entry half a ring ahead of the producer. | Only the refresh: a queue that filled in between dropped unmarked segments. The flags of a lockless qdisc: they show only whether it is empty. |
+| Whether a compact arrival is in the fingerprint ring | The kernel adds each, and the agent removes a claimed one by its stamp | Claims in the kernel: a second table of selectors. An entry that the agent adds: a lost event would leave none. |
 
 ## What failed
 
@@ -27,6 +27,7 @@ The queue guard reads the qdiscs at each refresh. The programs cannot read the l
 | Parsing again would let the verifier forget the first parse; fewer branches in the loop would help | 718,108 steps on 6.12, and over 770,000 with fewer branches. The second parse was itself the cause. | Removed |
 | A drop's reason is a reason | Behind a shaper, 65 of 152 marks had no outcome. On 7.3, segmentation overwrites the qdisc's reason in `skb->cb` with the offset of the MAC header. | Such a reason is read as `QDISC_DROP`. That also repaired the counts of UDP buffers. |
 | A buffer is dropped once | `tbf` frees the buffer without a reason before its segments, so 9 of 50 drops were `unknown` | The segment's drop replaces the buffer's |
+| The agent's hooks count the false marks | Not those beyond a peer's rate or after a lost event, and no ring had any | The kernel counts each compact mark that it does not report |
 | `skb->mark` stays in the host | VXLAN with `gbp` sends it in its header, and a router that filters by group policy dropped the marked packet | Such a host uses `skb->tc_index` |
 
 ## Results

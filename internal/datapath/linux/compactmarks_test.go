@@ -217,14 +217,20 @@ func (o *overlay) sendUntilMarked(t testing.TB, markCount uint32, send func()) {
 
 // transferData returns when server has read what client has written.
 func transferData(t testing.TB, client, server net.Conn, sent []byte) {
-	written, received := make(chan error, 1), make([]byte, len(sent))
+	written := make(chan error, 1)
 	go func() {
 		_, err := client.Write(sent)
 		written <- err
 	}()
+	receiveData(t, server, sent)
+	requireSuccess(t, <-written)
+}
+
+func receiveData(t testing.TB, server net.Conn, sent []byte) {
+	received := make([]byte, len(sent))
 	requireSuccess(t, server.SetReadDeadline(time.Now().Add(waitTimeout)))
 	_, err := io.ReadFull(server, received)
-	if requireSuccess(t, err, <-written); !bytes.Equal(received, sent) {
+	if requireSuccess(t, err); !bytes.Equal(received, sent) {
 		t.Fatal("the data was altered")
 	}
 }

@@ -59,8 +59,8 @@ func findEntryLimit(kind string, options []byte, link netlink.Link) uint32 {
 }
 
 // checkUnderlays returns an error if a qdisc of an underlay interface among roles limits its packets, unless that has minQueueLimit
-// entries, of which half are free, and has dropped none since the previous check.
-func (g *queueGuard) checkUnderlays(roles map[netlink.Link]hooks.Role) (err error) {
+// entries, of which half are free, and has dropped none since the previous check. maxLength is half of the least limit.
+func (g *queueGuard) checkUnderlays(roles map[netlink.Link]hooks.Role) (maxLength uint32, err error) {
 	underlays := map[int32]netlink.Link{}
 	for link, role := range roles {
 		if role == hooks.Underlay {
@@ -71,9 +71,9 @@ func (g *queueGuard) checkUnderlays(roles map[netlink.Link]hooks.Role) (err erro
 	request.AddData(&nl.TcMsg{})
 	replies, listError := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWQDISC)
 	if listError != nil && !errors.Is(listError, netlink.ErrDumpInterrupted) {
-		return fmt.Errorf("list the qdiscs: %w", listError)
+		return 0, fmt.Errorf("list the qdiscs: %w", listError)
 	}
-	previousCounts := g.dropCounts
+	previousCounts, minLimit := g.dropCounts, uint32(noEntryLimit)
 	g.dropCounts = map[qdiscKey]uint32{}
 	for _, reply := range replies {
 		message := nl.DeserializeTcMsg(reply)
@@ -85,6 +85,7 @@ func (g *queueGuard) checkUnderlays(roles map[netlink.Link]hooks.Role) (err erro
 		kind, statistics := unix.ByteSliceToString(findAttribute(attributes, nl.TCA_KIND)), findAttribute(attributes, nl.TCA_STATS2, nl.TCA_STATS_QUEUE)
 		limit, length, dropCount := findEntryLimit(kind, findAttribute(attributes, nl.TCA_OPTIONS), link), readNumber(statistics, 0), readNumber(statistics, 2)
 		key := qdiscKey{message.Ifindex, message.Handle, message.Parent}
+		minLimit = min(minLimit, limit)
 		previousCount, isKnown := previousCounts[key]
 		switch g.dropCounts[key] = dropCount; {
 		case limit == noEntryLimit || err != nil:
@@ -94,5 +95,5 @@ func (g *queueGuard) checkUnderlays(roles map[netlink.Link]hooks.Role) (err erro
 			err = fmt.Errorf("the qdisc %s of %s is more than half full, or drops packets", kind, link.Attrs().Name)
 		}
 	}
-	return err
+	return minLimit / 2, err
 }

@@ -36,17 +36,18 @@ func isSplitterLink(link netlink.Link) bool {
 func (d *datapath) refreshSplitter(roles map[netlink.Link]hooks.Role) {
 	s := &d.splitter
 	var err error
+	var maxQueueLength uint32
 	if !s.isRunning() {
 		d.removeSplitter()
 		err = s.create(d.hooks)
 	}
 	if err == nil {
-		err = s.queues.checkUnderlays(roles)
+		maxQueueLength, err = s.queues.checkUnderlays(roles)
 	}
 	if err == nil {
-		d.hooks.SetSplitter(s.index)
+		d.hooks.SetSplitter(s.index, maxQueueLength)
 	} else {
-		d.hooks.SetSplitter(0)
+		d.hooks.SetSplitter(0, 0)
 	}
 	s.warning.report(context.Background(), d.logger, "TCP buffers of several segments take no marks", err)
 }
@@ -111,7 +112,7 @@ func (s *splitter) create(programs *hooks.Hooks) error {
 // removeSplitter deletes the interfaces, also those that a killed agent has left.
 func (d *datapath) removeSplitter() {
 	s := &d.splitter
-	if d.hooks.SetSplitter(0); s.index != 0 {
+	if d.hooks.SetSplitter(0, 0); s.index != 0 {
 		_ = d.hooks.WaitForPrograms() // The next round reports a failure.
 	}
 	for _, attached := range s.attached {

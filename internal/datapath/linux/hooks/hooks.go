@@ -158,6 +158,7 @@ func (h *Hooks) load(config Config) (err error) {
 			bpf.Egress:  loadClassifier("ht_tunnel_out", assembler.buildTunnelEgress),
 		},
 		PlainTunnel:    {bpf.Ingress: loadClassifier("ht_vxlan_in", assembler.buildPlainTunnelIngress)},
+		Splitter:       {bpf.Egress: loadClassifier("ht_split", assembler.buildSplitter)},
 		SplitterOutput: {bpf.Egress: loadClassifier("ht_split_out", assembler.buildSplitterOutput)},
 	}
 	h.programs[StackedPort] = h.programs[Port]

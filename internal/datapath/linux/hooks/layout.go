@@ -221,13 +221,13 @@ type globals struct {
 	// These change with each marked packet, so they have a cache line of their own.
 	VisitCount, LastCounterID                 uint64
 	CompactVisitCount, UnfollowedCompactCount uint64
-	// SplitterIndex is the argument of SetSplitter.
-	SplitterIndex uint64
-	UsesPriority  uint64
-	_             [2]uint64
-	RingHeads     [ringCount]ringHead
-	ChecksumTable [256]uint32
-	PrefixMasks   [maxShapeCount]Tuple
+	// SplitterIndex and MaxQueueLength are the arguments of SetSplitter.
+	SplitterIndex, MaxQueueLength uint64
+	UsesPriority                  uint64
+	_                             uint64
+	RingHeads                     [ringCount]ringHead
+	ChecksumTable                 [256]uint32
+	PrefixMasks                   [maxShapeCount]Tuple
 	// ScopeUseCounts has the samplers and counters of each interface index or network, modulo its length, and
 	// FlowUseCounts has them by the hash of their flow. See prefilter.go.
 	ScopeUseCounts [1 << 14]uint32

@@ -2,7 +2,6 @@ package hooks
 
 import (
 	"math"
-	"sync/atomic"
 	"time"
 
 	"github.com/cilium/ebpf/asm"
@@ -11,9 +10,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
 )
 
-// The mark of a TCP buffer belongs to one segment, whose sequence number is in the slot. No helper segments a buffer. The
-// egress program of the Underlay therefore redirects it to a Splitter, below which a SplitterOutput redirects each segment
-// back. That is synchronous, so no packet overtakes another.
+// The mark of a TCP buffer belongs to one segment, whose sequence number is in the slot.
 
 const (
 	// Receive offload joins the segments of at most maxBufferSize bytes that arrive within maxMergeDelay. A buffer has one slot, so two
@@ -36,17 +33,10 @@ type pendingSegment struct {
 
 // segmentState is the state of one CPU.
 type segmentState struct {
-	// UnderlayIndex is the interface whose buffer is in the Splitter.
-	UnderlayIndex uint64
+	splitState
 	// PendingCount counts the additions to Pending since that was empty.
 	PendingCount uint64
 	Pending      [maxPendingCount]pendingSegment
-}
-
-// SetSplitter lets TCP buffers take marks, and splits them in the Splitter with index. With 0 they take none. A program may use
-// the previous one until WaitForPrograms returns.
-func (h *Hooks) SetSplitter(index int) {
-	atomic.StoreUint64(&h.tables.shared.SplitterIndex, uint64(index))
 }
 
 // DescribeMarkedSegment returns the Size and the TCPFlags of the packet of e, or of the marked segment of a TCP buffer.
@@ -120,27 +110,6 @@ func (a assembler) selectSegment(event, found bpf.Memory) {
 
 func (a assembler) findSegmentState(missing bpf.Label) bpf.Memory {
 	return bpf.LookupNumber[segmentState](a.Builder, a.tables.segmentStates, bpf.Constant(0), missing)
-}
-
-// splitBuffer ends the egress program of the Underlay, which then runs again for each segment of event. It jumps to refused if
-// that buffer cannot be split.
-func (a assembler) splitBuffer(event bpf.Memory, refused bpf.Label) {
-	splitterIndex := a.Save(a.getGlobal("SplitterIndex"))
-	a.JumpIf(refused, bpf.Not(isTCPBuffer(event)), splitterIndex.Is(0))
-	a.Set(a.findSegmentState(refused).Field("UnderlayIndex"), bpf.SocketBuffer("InterfaceIndex"))
-	a.ReturnValue(a.Call(asm.FnRedirect, splitterIndex, bpf.Constant(0)))
-}
-
-// buildSplitterOutput is the program of a SplitterOutput. It discards what the host itself sends there.
-func (a assembler) buildSplitterOutput() {
-	a.Block(func(foreign bpf.Label) {
-		// UseTCIndex may have changed since splitBuffer.
-		a.JumpIf(foreign, bpf.All(bpf.Not(a.isFollowed(bpf.SocketBuffer("Mark").Value)), bpf.SocketBuffer("TCIndex").Mask(tcIndexPrefix).Is(0)))
-		// A buffer that is still whole would come here again.
-		a.If(bpf.SocketBuffer("SegmentationSize").IsNot(0), a.clearSocketMark)
-		a.ReturnValue(a.Call(asm.FnRedirect, a.findSegmentState(foreign).Field("UnderlayIndex"), bpf.Constant(0)))
-	})
-	a.Return(bpf.Discard)
 }
 
 // addPendingSegment stores event, a compact arrival with the slot opened, for restoreSlot.
