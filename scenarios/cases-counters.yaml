@@ -27,26 +27,26 @@ flows:
     faults: [{kind: fragment, hop: router-5, mtu: 1000}]
     expect: {outcome: no_loss}
 
-  - name: old-router
+  - name: uncounted-router
     description: the ends of the path count, although an agent between them does not
     path: [host-8, router-6, host-9]
-    faults: [{kind: use_protocol_1, hop: router-6}]
+    faults: [{kind: omit_capabilities, hop: router-6}]
     expect: {outcome: no_loss, coverage: counts_complete}
 
-  - name: old-path
+  - name: uncounted-path
     description: no agent counts, and the verdict says so
     path: [host-10, router-7, host-11]
-    faults: [{kind: use_protocol_1, hop: all}]
+    faults: [{kind: omit_capabilities, hop: all}]
     expect: {outcome: no_loss, coverage: counts_absent}
 
-  - name: old-path-with-a-lossy-link
+  - name: uncounted-path-with-a-lossy-link
     path: [host-12, router-8, router-9, host-13]
-    faults: [{kind: use_protocol_1, hop: all}, {kind: link_drop, hop: router-8, probability: 0.3}]
+    faults: [{kind: omit_capabilities, hop: all}, {kind: link_drop, hop: router-8, probability: 0.3}]
     expect: {outcome: inconclusive, reason: mark_unverified}
 
-  - name: old-receiver-of-a-dead-link
+  - name: uncounted-receiver-of-a-dead-link
     path: [host-14, router-10, router-11, host-15]
-    faults: [{kind: use_protocol_1, hop: router-11}, {kind: link_drop, hop: router-10}]
+    faults: [{kind: omit_capabilities, hop: router-11}, {kind: link_drop, hop: router-10}]
     expect: {outcome: dropped, from: router-10, before: router-11}
 
   - name: mtu-black-hole

@@ -136,9 +136,7 @@ func checkProbeSent(s *session) {
 // checkFilter sends TCP, which the routes need not forward: a first hop marks before anything else.
 func checkFilter(s *session) {
 	const payloadSize, size = 20, ipHeaderSize + 20 + 20
-	if s.arm(&pb.Subscribe{}); s.status.GetProtocolVersion() < 2 {
-		return
-	}
+	s.arm(&pb.Subscribe{})
 	sampler, tuple := makeSampler(s.status.GetEpoch()), ToTunnel.GetFlow()
 	tuple.Protocol = flow.TCP
 	sampler.Selector = tuple.Selector().Proto()
@@ -166,9 +164,7 @@ func checkFilter(s *session) {
 
 // checkStall requires that a paused switch does not look like an idle flow, and that an idle flow is no stall.
 func checkStall(s *session, features Features) {
-	if s.arm(&pb.Subscribe{}); s.status.GetProtocolVersion() < 2 {
-		return
-	}
+	s.arm(&pb.Subscribe{})
 	s.installSampler(s.status.GetEpoch(), pb.SamplerState_sampler_open)
 	if s.getSampler().OpenTime == nil {
 		s.Fatalf("the open sampler {%v} has no open_time", s.getSampler())

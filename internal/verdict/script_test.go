@@ -174,7 +174,9 @@ func (h *scriptHop) overflow(packetID int) {
 
 // issueWatermark returns the watermark, which the script may still change.
 func (h *scriptHop) issueWatermark(watermarkTime time.Duration) *pb.Watermark {
-	watermark := &pb.Watermark{Time: h.toHopTime(watermarkTime), RecordCount: h.nextSequence, ReadTime: h.toHopTime(watermarkTime)}
+	watermark := &pb.Watermark{
+		Time: h.toHopTime(watermarkTime), RecordCount: h.nextSequence, ReadTime: h.toHopTime(watermarkTime), CorruptMarksSince: new(h.toHopTime(-time.Hour)),
+	}
 	for kind, sequence := range h.counterSequences {
 		if sequence != nil {
 			watermark.FlowReadings = append(watermark.FlowReadings, &pb.FlowReading{Sequence: *sequence, PacketCount: h.flowCounts[kind]})
@@ -224,7 +226,7 @@ func (s *script) buildEvidence(t testing.TB, reports []report) *pb.Evidence {
 		if next.batch != nil {
 			err = log.AddBatch(next.switchID, next.batch)
 		} else {
-			err = log.AddStatus(next.switchID, next.status, next.responseTime, time.Hour)
+			err = log.AddStatus(next.switchID, next.status, next.responseTime)
 		}
 		if err != nil {
 			t.Fatal(err)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/curiocloud/hoptrace/agent"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -76,7 +77,8 @@ func (a *testAgent) Send(message *pb.CollectorMessage) error {
 		for _, request := range message.GetSubscribes() {
 			a.messageCount++
 			a.statuses = append(a.statuses, &pb.HopStatus{
-				Tag: request.GetTag(), DriverId: request.GetDriverId(), RequestTime: request.GetRequestTime(), Epoch: 1, State: pb.ArmState_arming,
+				ProtocolVersion: agent.ProtocolVersion,
+				Tag:             request.GetTag(), DriverId: request.GetDriverId(), RequestTime: request.GetRequestTime(), Epoch: 1, State: pb.ArmState_arming,
 			})
 		}
 		return nil

@@ -60,7 +60,7 @@ func (k *linkWatcher) countSilentLinks() {
 // countWildcardLinks starts counters on every link of a wildcard's path at the first sign of loss. Its connections may
 // have one packet each, and a hop learns nothing from a packet that arrives without its mark. An outage gives
 // that sign only when it is over, so a trace that watches its whole window counts from the start. So does any trace
-// on a link with an agent of protocol 1, which has no flow counters, and any wildcard between agents with hop counters.
+// on a link with an agent that counts only on request, and any wildcard between agents with hop counters.
 func (k *linkWatcher) countWildcardLinks() {
 	watchesWindow := k.plan.GetWaitsForLoss() || k.computeMarkingTime(k.plan.GetPacketCap()) >= max(k.plan.GetWindow().AsDuration()/2, 2*timing.sparseLossTime)
 	isWildcard := k.isWildcard()
@@ -68,7 +68,7 @@ func (k *linkWatcher) countWildcardLinks() {
 		for _, receiverID := range sender.status.GetNextSwitchIds() {
 			receiver := k.openSession(receiverID)
 			countsHops := isWildcard && !k.plan.GetProbe() && sender.status.GetCountsHops() && receiver.status.GetCountsHops()
-			isWatched := countsHops || (isWildcard && watchesWindow) || min(sender.status.GetProtocolVersion(), receiver.status.GetProtocolVersion()) < 2
+			isWatched := countsHops || (isWildcard && watchesWindow) || sender.countsOnlyOnRequest() || receiver.countsOnlyOnRequest()
 			if receiver.state == pb.ArmState_armed && (isWatched || (isWildcard && k.loss.signTime != unset)) {
 				maxCount := maxRoutineCounterCount
 				if countsHops {
@@ -82,6 +82,12 @@ func (k *linkWatcher) countWildcardLinks() {
 			}
 		}
 	}
+}
+
+// countsOnlyOnRequest reports whether the agent has neither flow counters nor fingerprints, so that it keeps nothing about
+// the unmarked packets from before a requested counter.
+func (s *session) countsOnlyOnRequest() bool {
+	return s.status.GetLacksFlowCounters() && !s.status.GetHasFingerprints()
 }
 
 // findSilentLinks compares the statuses of each two neighbours, so it needs no records.

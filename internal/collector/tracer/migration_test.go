@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -21,7 +22,7 @@ func TestEverySelectorOfANICFollowsItThereAndBack(t *testing.T) {
 	driver.Advance(0)
 	switchIDs := []string{"s0", "s1", "s0"}
 	for index, switchID := range switchIDs[1:] {
-		now, status := time.Duration(index+1)*time.Second, &pb.HopStatus{Tag: 1, DriverId: driverID, State: pb.ArmState_armed, Epoch: 1}
+		now, status := time.Duration(index+1)*time.Second, &pb.HopStatus{ProtocolVersion: agent.ProtocolVersion, Tag: 1, DriverId: driverID, State: pb.ArmState_armed, Epoch: 1}
 		for offset := range 2 {
 			status.Samplers = append(status.Samplers, &pb.SamplerStatus{SamplerId: uint64(2*index + offset), State: pb.SamplerState_sampler_port_removed})
 		}
@@ -50,7 +51,7 @@ func TestSecondSourceNICIsFollowed(t *testing.T) {
 	plan.Origins[1].Port = "standby/eth0"
 	driver := tracer.New(0, tracer.Config{Plan: plan, State: &pb.TraceState{}, Version: 1, DriverID: driverID})
 	driver.Advance(0)
-	if err := driver.HandleStatus(time.Second, "s0", &pb.HopStatus{Tag: 1, DriverId: driverID, State: pb.ArmState_armed, Epoch: 1, Samplers: []*pb.SamplerStatus{
+	if err := driver.HandleStatus(time.Second, "s0", &pb.HopStatus{ProtocolVersion: agent.ProtocolVersion, Tag: 1, DriverId: driverID, State: pb.ArmState_armed, Epoch: 1, Samplers: []*pb.SamplerStatus{
 		{State: pb.SamplerState_sampler_open, MatchedCount: 1}, {SamplerId: 1, State: pb.SamplerState_sampler_port_removed},
 	}}); err != nil {
 		t.Fatal(err)

@@ -60,6 +60,8 @@ type network struct {
 	// No batch is sent before holdEnd. reorderDelay is added to the delay of each batch without a watermark.
 	holdEnd, reorderDelay time.Duration
 	dropsBatch            func(*chainSwitch, *pb.RecordBatch) bool
+	// alterStatus may change each status before the tracer gets it.
+	alterStatus func(*chainSwitch, *pb.HopStatus)
 	// dropsClaims selects the switches whose claims are lost.
 	dropsClaims func(*chainSwitch) bool
 	// recordLimit is the tracer's Config.RecordLimit, and refusesWrite selects the writes that the store refuses for good.
@@ -222,6 +224,9 @@ func (s *chainSwitch) deliverReports() {
 		n.messageCount++
 		receiver := n.tracer
 		for _, status := range message.GetStatuses() {
+			if n.alterStatus != nil {
+				n.alterStatus(s, status)
+			}
 			n.check(receiver.HandleStatus(n.now, s.id, status))
 			n.advance()
 		}

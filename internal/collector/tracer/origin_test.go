@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -30,7 +31,8 @@ func TestRegrantedReplyOpensNoOriginAtTheFirstHop(t *testing.T) {
 	reportDelivery := func(now time.Duration, switchID, port string, delivered *pb.NetworkFlow, packetID uint32) {
 		t.Helper()
 		if err := driver.HandleStatus(now, switchID, &pb.HopStatus{
-			Tag: 1, DriverId: driverID, State: pb.ArmState_armed, Epoch: 3, Deliveries: []*pb.Departure{{Peer: port, Flow: delivered, PacketId: packetID}},
+			ProtocolVersion: agent.ProtocolVersion,
+			Tag:             1, DriverId: driverID, State: pb.ArmState_armed, Epoch: 3, Deliveries: []*pb.Departure{{Peer: port, Flow: delivered, PacketId: packetID}},
 		}); err != nil {
 			t.Fatal(err)
 		}
@@ -65,7 +67,8 @@ func TestRepliesHaveAnEchoIdentifierUnlessTheAgentSeparatesThem(t *testing.T) {
 		driver := tracer.New(0, tracer.Config{Plan: plan, State: state, Version: 1, DriverID: driverID})
 		driver.Advance(0)
 		if err := driver.HandleStatus(time.Millisecond, "s0", &pb.HopStatus{
-			Tag: 1, DriverId: driverID, State: pb.ArmState_armed, Epoch: 1, TracksRequests: test.tracksRequests,
+			ProtocolVersion: agent.ProtocolVersion,
+			Tag:             1, DriverId: driverID, State: pb.ArmState_armed, Epoch: 1, TracksRequests: test.tracksRequests,
 			Deliveries: []*pb.Departure{{Peer: "other/eth0", Flow: delivered.Proto(), PacketId: 1, EchoIdentifier: echoIdentifier}},
 		}); err != nil {
 			t.Fatal(err)

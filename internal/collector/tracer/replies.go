@@ -65,7 +65,7 @@ func (t *originTable) hasPortReturned(originIndex int) bool {
 	}
 	o := t.origins[originIndex]
 	sampler := fact.FindSampler(o.session.status.GetSamplers(), originIndex)
-	// An agent of 0.2.0, which reports no tail_matches, does not forget them.
+	// Only an agent that reports tail_matches is known to forget them.
 	return sampler.GetTailMatches() != nil && sampler.GetState() == pb.SamplerState_sampler_port_removed &&
 		o.firstOpenTime != unset && o.hasListedDelivery()
 }

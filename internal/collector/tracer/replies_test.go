@@ -40,7 +40,8 @@ func TestRepliesKeepAWildcardOnlyWithoutTranslation(t *testing.T) {
 		driver := tracer.New(0, tracer.Config{Plan: plan, State: state, Version: 1, DriverID: driverID})
 		driver.Advance(0)
 		if err := driver.HandleStatus(time.Millisecond, "s0", &pb.HopStatus{
-			Tag: 1, DriverId: driverID, State: pb.ArmState_armed, Epoch: 1, Deliveries: []*pb.Departure{{Peer: "other/eth0", Flow: delivered.Proto(), PacketId: 1}},
+			ProtocolVersion: agent.ProtocolVersion,
+			Tag:             1, DriverId: driverID, State: pb.ArmState_armed, Epoch: 1, Deliveries: []*pb.Departure{{Peer: "other/eth0", Flow: delivered.Proto(), PacketId: 1}},
 		}); err != nil {
 			t.Fatal(err)
 		}

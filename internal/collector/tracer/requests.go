@@ -25,7 +25,6 @@ type subscription struct {
 	claimRevision                     int
 	ringScopeCount, addressCheckCount int
 	reportsDepartures                 bool
-	hasProbeCheck                     bool
 	recordLimit                       uint32
 	release                           *pb.Release
 }
@@ -35,7 +34,7 @@ func (t *Tracer) getDesiredSubscription(s *session) subscription {
 		flushInterval: timing.slowFlushInterval, leaseEnd: t.computeAttachmentEnd(), counterCount: len(s.counters) + s.replyCounterCount,
 		ringScopeCount: len(s.ringScopes), addressCheckCount: len(s.addressChecks),
 		reportsDepartures: s.departureTime != unset || t.links.standbyRings.isNeeded, recordLimit: t.admission.recordLimit, release: s.release,
-		hasProbeCheck: t.samplers.findUncountedOrigin(s) != nil, queryCount: s.epoch.CountAskedQueries(), claimRevision: s.epoch.GetClaimRevision(),
+		queryCount: s.epoch.CountAskedQueries(), claimRevision: s.epoch.GetClaimRevision(),
 	}
 	switch {
 	case t.phase == attaching:
@@ -199,7 +198,7 @@ func (t *Tracer) buildSubscribe(s *session) *pb.Subscribe {
 			request.Samplers = append(request.Samplers, t.samplers.buildSampler(o))
 		}
 	}
-	request.Samplers = slices.Concat(request.Samplers, t.replies.buildReplyCounters(s), t.samplers.buildTenantCounters(s), t.samplers.buildProbeCheck(s))
+	request.Samplers = slices.Concat(request.Samplers, t.replies.buildReplyCounters(s), t.samplers.buildTenantCounters(s))
 	return request
 }
 

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/verdict/evidence"
 	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -90,28 +89,6 @@ func (c *samplerController) buildTenantCounters(s *session) (samplers []*pb.Samp
 		}
 	}
 	return samplers
-}
-
-// findUncountedOrigin returns an origin of a wildcard at s whose agent does not count its unmarkable packets, or nil.
-func (c *samplerController) findUncountedOrigin(s *session) *origin {
-	for _, o := range c.origins {
-		if o.session == s && !c.plan.GetProbe() && evidence.LacksMatchCounts(o.sampler) && c.isWildcard() {
-			return o
-		}
-	}
-	return nil
-}
-
-// buildProbeCheck returns the sampler with evidence.ProbeCheckID if s needs it. Without a grant it sends no probe.
-func (c *samplerController) buildProbeCheck(s *session) []*pb.Sampler {
-	o := c.findUncountedOrigin(s)
-	if o == nil {
-		return nil
-	}
-	return []*pb.Sampler{{
-		SamplerId: evidence.ProbeCheckID, Port: o.GetPort(), Selector: o.GetSelector(), Probe: true, Stop: c.phase >= attaching,
-		MarksPerSecond: c.plan.GetMarksPerSecond(), Lease: int64(c.deadline - c.now), Window: int64(c.plan.GetWindow().AsDuration()),
-	}}
 }
 
 // countDiscoveryIDs returns the IDs with which the current sampler of o searches for the path.

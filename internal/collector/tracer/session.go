@@ -24,7 +24,9 @@ type session struct {
 	hasLostDeliveryCounts bool
 	// isCountingStandby is set if it counts because it may have taken over the address of another switch.
 	isCountingStandby bool
-	replyCounterCount int
+	// hasUnsupportedProtocol is set if the latest status had a version below minAgentProtocolVersion.
+	hasUnsupportedProtocol bool
+	replyCounterCount      int
 	// ringScopes are the flows whose fingerprints it keeps as a standby.
 	ringScopes    []*pb.NetworkFlow
 	addressChecks []*pb.AddressCheck

@@ -187,9 +187,13 @@ func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.Hop
 	case status.GetDriverId() != t.config.DriverID:
 		return nil
 	}
+	s.hasUnsupportedProtocol = status.GetProtocolVersion() < minAgentProtocolVersion
+	if s.hasUnsupportedProtocol {
+		status = newProtocolRefusal(status)
+	}
 	status = t.refuseProbesInStatus(status)
 	revision := t.log.GetCompactRevision()
-	if err := t.log.AddStatus(switchID, status, now, t.computeTraceAge(time.Duration(status.GetRequestTime()))); err != nil {
+	if err := t.log.AddStatus(switchID, status, now); err != nil {
 		return err
 	}
 	if t.log.GetCompactRevision() != revision {
@@ -211,7 +215,7 @@ func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.Hop
 func (t *Tracer) HandleBatch(now time.Duration, switchID string, batch *pb.RecordBatch) error {
 	t.setTime(now)
 	s := t.findSession(switchID)
-	if s == nil {
+	if s == nil || s.hasUnsupportedProtocol {
 		return nil
 	}
 	batch = t.refuseProbesInBatch(s, batch)

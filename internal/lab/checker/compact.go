@@ -40,7 +40,7 @@ func (c *traceCheck) isAttributable(hop *hopTruth, epoch *epochTruth, sequence i
 
 // isCompactMarkUnread reports whether e sends the compact mark to a switch that does not read it.
 func (c *traceCheck) isCompactMarkUnread(e *event) bool {
-	return e.Action == ledger.Sent && e.IsCompact && c.hasTracerFault(e.Peer, c.readableTime, faults.OmitCompactMarks, faults.UseProtocol1)
+	return e.Action == ledger.Sent && e.IsCompact && c.hasTracerFault(e.Peer, c.readableTime, faults.OmitCompactMarks, faults.OmitCapabilities)
 }
 
 // mayStandForLostRetransmission reports whether p crossed the link of sent without its mark, and the link lost packets of

@@ -138,7 +138,7 @@ func (c *traceCheck) heldPacket(hop *hopTruth, closeTime ledger.Time) bool {
 
 // lacksProbeProtocol reports whether the trace has probes, and hop an agent that does not state their protocol type.
 func (c *traceCheck) lacksProbeProtocol(hop *hopTruth) bool {
-	return c.limits.Probe && c.hasTracerFault(hop.SwitchID, c.readableTime, faults.UseProtocol1)
+	return c.limits.Probe && c.hasTracerFault(hop.SwitchID, c.readableTime, faults.OmitCapabilities)
 }
 
 func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, reply bool) bool {
@@ -170,7 +170,7 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 		return c.trace.StaleInventory || c.hasSwitchFault(hop.SwitchID, c.readableTime, history.Migration)
 	case pb.InconclusiveReason_delivered_elsewhere:
 		// No network of the lab floods or mirrors, and a NIC keeps its port name and addresses when it migrates.
-		return strings.Contains(uncertainty.GetDetail(), "does not report floods") && c.hasTracerFault(hop.SwitchID, c.readableTime, faults.UseProtocol1)
+		return strings.Contains(uncertainty.GetDetail(), "does not report floods") && c.hasTracerFault(hop.SwitchID, c.readableTime, faults.OmitCapabilities)
 	case pb.InconclusiveReason_sample_incomplete:
 		if strings.Contains(uncertainty.GetDetail(), "the probes may have filled") {
 			return c.limits.Probe && c.hadQueueDrop(hop)

@@ -26,7 +26,7 @@ const (
 var sampleFaultKinds = slices.DeleteFunc(slices.Clone(faults.Kinds), func(kind faults.Kind) bool {
 	return slices.Contains([]faults.Kind{
 		faults.DuplicateRecords, faults.DuplicateStatuses, faults.DuplicateRequests, faults.ReplayRecords, faults.ReplayStatuses, faults.ReplayRequests, faults.SkewClock,
-		faults.UseProtocol1, faults.UseOffload, faults.OmitCompactMarks,
+		faults.OmitCapabilities, faults.UseOffload, faults.OmitCompactMarks,
 	}, kind)
 })
 

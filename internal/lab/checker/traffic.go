@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curiocloud/hoptrace/internal/lab/faults"
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/traffic"
@@ -72,13 +71,12 @@ func (c *traceCheck) listFirstHopIDs(reply bool) []string {
 	return slices.Compact(switchIDs)
 }
 
-// wasStalled reports whether switchID processed nothing for minStallDuration of span. An agent of protocol 1 cannot tell.
+// wasStalled reports whether switchID processed nothing for minStallDuration of span.
 func (c *traceCheck) wasStalled(switchID string, span history.Span) bool {
-	return !c.hasTracerFault(switchID, c.readableTime, faults.UseProtocol1) &&
-		slices.ContainsFunc(c.index.ListSwitchFaults(switchID), func(fault *history.NodeFault) bool {
-			return (fault.Effect == history.DatapathStall || fault.Effect == history.SwitchPause) &&
-				min(convertEnd(fault.End), span.End).Sub(max(fault.Start, span.Start)) >= minStallDuration
-		})
+	return slices.ContainsFunc(c.index.ListSwitchFaults(switchID), func(fault *history.NodeFault) bool {
+		return (fault.Effect == history.DatapathStall || fault.Effect == history.SwitchPause) &&
+			min(convertEnd(fault.End), span.End).Sub(max(fault.Start, span.Start)) >= minStallDuration
+	})
 }
 
 // listWatchedSpans returns the sampled spans of hop, within one window from the first and before the evidence was closed.

@@ -81,8 +81,9 @@ const (
 	LimitBuffers Kind = "limit_buffers"
 	// SkewClock sets ClockOffset and ClockRateErrorPPM.
 	SkewClock Kind = "skew_clock"
-	// UseProtocol1 makes the agent exchange only what agent protocol 1 has.
-	UseProtocol1 Kind = "use_protocol_1"
+	// OmitCapabilities makes the agent declare none of the optional capabilities of agent.Config, such as flow counters and
+	// fingerprints, and never state that a leave was no flood.
+	OmitCapabilities Kind = "omit_capabilities"
 	// UseOffload gives the agent a datapath that marks and counts by itself and calls the hooks afterwards, as the Linux agent's does.
 	UseOffload Kind = "use_offload"
 	// OmitCompactMarks makes the agent neither send nor accept compact marks, as one of release 0.3.0 does.
@@ -102,7 +103,7 @@ var Kinds = []Kind{
 	DelayRequests, ReorderRequests, DuplicateRequests, ReplayRequests, LoseRequests,
 	DelayStatuses, ReorderStatuses, DuplicateStatuses, ReplayStatuses, LoseStatuses,
 	Partition, PartitionToCollectors, PartitionFromCollectors,
-	RestartAgent, StopAgent, StopSwitch, PauseSwitch, StallDatapath, LimitBuffers, SkewClock, UseOffload, UseProtocol1, OmitCompactMarks,
+	RestartAgent, StopAgent, StopSwitch, PauseSwitch, StallDatapath, LimitBuffers, SkewClock, UseOffload, OmitCapabilities, OmitCompactMarks,
 }
 
 // Fault is one tracer fault. Its times are lab times.
@@ -179,7 +180,7 @@ func (f *Fault) BlocksAllCollectors() bool {
 
 // ConfiguresAgent reports whether k applies to each agent that starts while the fault is active.
 func (k Kind) ConfiguresAgent() bool {
-	return slices.Contains([]Kind{LimitBuffers, SkewClock, UseProtocol1, UseOffload, OmitCompactMarks}, k)
+	return slices.Contains([]Kind{LimitBuffers, SkewClock, OmitCapabilities, UseOffload, OmitCompactMarks}, k)
 }
 
 // EndTime returns End, or Forever if f has no end.

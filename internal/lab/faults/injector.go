@@ -263,17 +263,15 @@ func (i *Injector) scheduleReconcile(now time.Duration) {
 }
 
 func (i *Injector) startAgent(settings AgentSettings, datapathUptime time.Duration) {
-	started := &lifetime{injector: i, clock: newSkewedClock(&i.agentClock, settings)}
-	if settings.UsesProtocol1 {
-		started.protocol1, datapathUptime = &protocol1Filter{rates: map[samplerKey]float64{}}, 0
-	}
+	started := &lifetime{injector: i, clock: newSkewedClock(&i.agentClock, settings), omitsFloodReports: settings.OmitsCapabilities}
 	i.record(eventlog.TracerEvent{Kind: eventlog.AgentStarted})
-	config := settings.applyTo(i.config.Agent)
+	config := i.config.Agent
 	config.Clock, config.DatapathUptime = started.clock, datapathUptime
+	config = settings.applyTo(config)
 	if config.HasFingerprints {
 		config.EchoSender = started
 	}
-	if settings.UsesOffload && !settings.UsesProtocol1 {
+	if settings.UsesOffload && !settings.OmitsCapabilities {
 		started.agent = i.target.StartOffloadingAgent(config, func(config agent.Config) *agent.Agent {
 			started.Datapath, config.Datapath = config.Datapath, probeRefuser{started}
 			return agent.New(config)
@@ -293,11 +291,11 @@ func (i *Injector) startAgent(settings AgentSettings, datapathUptime time.Durati
 func (s *AgentSettings) applyTo(config agent.Config) agent.Config {
 	config.MaxBufferBytes = cmp.Or(s.MaxBufferBytes, config.MaxBufferBytes)
 	config.MaxTraceRecordCount = cmp.Or(s.MaxTraceRecordCount, config.MaxTraceRecordCount)
-	if config.HooksAllPackets = true; s.UsesProtocol1 {
-		config.Signer = nil
+	if s.OmitsCapabilities {
+		config.Signer, config.DatapathUptime = nil, 0
 		return config
 	}
-	config.ReportsDeliveriesFirst, config.CountsPrefixes, config.HasFingerprints = true, true, true
+	config.HooksAllPackets, config.ReportsDeliveriesFirst, config.CountsPrefixes, config.HasFingerprints = true, true, true, true
 	config.KeepsUnmarkedVisits, config.AcceptsProbeProtocol, config.HasCompactMarks = true, true, !s.OmitsCompactMarks
 	return config
 }

@@ -15,8 +15,8 @@ type lifetime struct {
 	injector *Injector
 	clock    *skewedClock
 	agent    *agent.Agent
-	// protocol1 is nil unless the agent uses agent protocol 1.
-	protocol1 *protocol1Filter
+	// omitsFloodReports is set if the agent never states that a leave was no flood.
+	omitsFloodReports bool
 
 	isStopped       atomic.Bool
 	sentRecordCount atomic.Uint64

@@ -152,8 +152,8 @@ func (l *Link) pullMessages(plan *Plan, now time.Duration) {
 		pull = l.session.NextStatuses
 	}
 	for message := pull(); message != nil; message = pull() {
-		if l.lifetime.protocol1 != nil {
-			message = convertToProtocol1(message)
+		if l.lifetime.omitsFloodReports {
+			message = removeFloodReports(message)
 		}
 		admitAll(l, plan, now, envelope{class: Statuses}, message.GetStatuses())
 		admitAll(l, plan, now, envelope{class: Records, releasedHold: releasedHold}, message.GetBatches())
@@ -273,9 +273,6 @@ func (l *Link) deliverRequests() {
 		l.recordDelivery(&due)
 		switch request := due.message.(type) {
 		case *pb.Subscribe:
-			if l.lifetime.protocol1 != nil {
-				request = l.lifetime.protocol1.convertRequest(request)
-			}
 			l.session.Handle(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{request}, ConnectionAge: due.connectionAge})
 		case *pb.Fetch:
 			l.session.Handle(&pb.CollectorMessage{Fetches: []*pb.Fetch{request}})

@@ -122,3 +122,14 @@ func (i *Injector) scheduleReplay(copied replay, delay time.Duration) {
 		}
 	})
 }
+
+// removeFloodReports returns a copy of message in which no event states that a leave was no flood.
+func removeFloodReports(message *pb.AgentMessage) *pb.AgentMessage {
+	message = proto.CloneOf(message)
+	for _, batch := range message.GetBatches() {
+		for _, event := range batch.GetEvents() {
+			event.IsRouted = false
+		}
+	}
+	return message
+}

@@ -150,7 +150,7 @@ type AgentSettings struct {
 	MaxBufferBytes, MaxTraceRecordCount int
 	ClockOffset                         time.Duration
 	ClockRateErrorPPM                   float64
-	UsesProtocol1, UsesOffload          bool
+	OmitsCapabilities, UsesOffload      bool
 	OmitsCompactMarks                   bool
 }
 
@@ -166,8 +166,8 @@ func (p *Plan) ComputeAgentSettings(now time.Duration) AgentSettings {
 		case LimitBuffers:
 			settings.MaxBufferBytes = cmp.Or(fault.MaxBufferBytes, settings.MaxBufferBytes)
 			settings.MaxTraceRecordCount = cmp.Or(fault.MaxTraceRecordCount, settings.MaxTraceRecordCount)
-		case UseProtocol1:
-			settings.UsesProtocol1 = true
+		case OmitCapabilities:
+			settings.OmitsCapabilities = true
 		case UseOffload:
 			settings.UsesOffload = true
 		case OmitCompactMarks:
@@ -191,7 +191,7 @@ func (p *Plan) AffectsTag(fault *Fault, tag mark.Tag) bool {
 		if fault.StandingRuleOnly {
 			tag = StandingTag
 		}
-	case LimitBuffers, SkewClock, UseProtocol1, UseOffload, OmitCompactMarks:
+	case LimitBuffers, SkewClock, OmitCapabilities, UseOffload, OmitCompactMarks:
 		tag = StandingTag
 	case DelayRecords, DelayRequests, DelayStatuses, HoldRecords:
 	default:

@@ -183,7 +183,7 @@ func (h *hop) hasCompactMarks(instant time.Duration) bool {
 		}
 	}
 	settings := h.plan.ComputeAgentSettings(agentStart)
-	return !settings.UsesProtocol1 && !settings.OmitsCompactMarks
+	return !settings.OmitsCapabilities && !settings.OmitsCompactMarks
 }
 
 // findEpoch returns the epoch in which h is armed at instant, or nil.

@@ -215,7 +215,7 @@ func TestCompactMarkIsAnswerableUnlessItsLegRemovesIt(t *testing.T) {
 		{"stripped compact mark", damageLink("b", vswitch.FaultStripMark), false},
 		{"old agent before the compact leg", addTracerFault("a", faults.OmitCompactMarks, 0, 0), true},
 		{"old sender", addTracerFault("b", faults.OmitCompactMarks, 0, 0), false},
-		{"old receiver", addTracerFault("c", faults.UseProtocol1, 0, 0), false},
+		{"old receiver", addTracerFault("c", faults.OmitCapabilities, 0, 0), false},
 		{"probes", func(h *history.History) { h.Traces[0].Request.Probe = true }, false},
 	} {
 		result := calculate([]change{func(h *history.History) { h.Traces[0].Paths[0].CompactAfter = "b" }, test.change})

@@ -16,7 +16,7 @@ import (
 
 // drawnKinds are the tracer faults that any schedule may have. A situation adds agents without compact marks.
 var drawnKinds = slices.DeleteFunc(slices.Clone(faults.Kinds), func(kind faults.Kind) bool {
-	return kind == faults.UseProtocol1 || kind == faults.OmitCompactMarks
+	return kind == faults.OmitCapabilities || kind == faults.OmitCompactMarks
 })
 
 // drawPathSwitchID returns a switch on a route of f.

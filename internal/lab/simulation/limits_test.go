@@ -46,7 +46,7 @@ func TestEarlyEndStatesAPeriodBeforeTheLossOfALaterSite(t *testing.T) {
 func TestLossRateIsGivenOnlyByCompleteCounts(t *testing.T) {
 	const script = "flow pattern=poisson packets_per_second=20\n" + twoHosts + forwardTraceLine + "network-fault kind=drop switch_id=a id=loss probability=0.2\n"
 	const caveat = "marks do not give the flow's loss rate"
-	requireInSummary(t, runForTrace(t, script+"tracer-fault kind=use_protocol_1 id=old\n"), caveat)
+	requireInSummary(t, runForTrace(t, script+"tracer-fault kind=omit_capabilities id=old\n"), caveat)
 	counted := runForTrace(t, script)
 	if requireInSummary(t, counted, "flow counts show"); strings.Contains(counted.GetSummary(), caveat) {
 		t.Errorf("summary = %q, expected no caveat beside complete counts", counted.GetSummary())

@@ -33,7 +33,7 @@ func formatLinkFault(kind, fields string) string {
 	return fmt.Sprintf("network-fault kind=%s switch_id=a id=%s on_link flows=1 %s\n", kind, kind, fields)
 }
 
-const uncountedReceiver = "tracer-fault kind=use_protocol_1 id=old switches=b\n"
+const uncountedReceiver = "tracer-fault kind=omit_capabilities id=old switches=b\n"
 
 func TestLosslessLinkThatStripsAndDelaysIsNeverNamed(t *testing.T) {
 	for seed := range uint64(2000) {
@@ -107,7 +107,7 @@ func TestLossyLinkIsNamed(t *testing.T) {
 func runBehindUncountedSender(t *testing.T, seed uint64, faults string) bool {
 	t.Helper()
 	text := fmt.Sprintf("settings seed=%d arm_ahead\nflow pattern=poisson packets_per_second=60\n  stage switch_ids=u\n  stage switch_ids=a\n  stage switch_ids=b\n"+
-		"trace tag=1 submit_time=6s window=10s deadline=1m marks_per_second=20 packet_cap=80\ntracer-fault kind=use_protocol_1 id=old switches=a\n%s", seed, faults)
+		"trace tag=1 submit_time=6s window=10s deadline=1m marks_per_second=20 packet_cap=80\ntracer-fault kind=omit_capabilities id=old switches=a\n%s", seed, faults)
 	outcome := Run(parseSchedule(t, text))
 	if len(outcome.Failures) > 0 {
 		t.Fatalf("%v with\n%s", outcome.Failures, text)
@@ -154,7 +154,7 @@ func TestEarlierLossDoesNotNameAStrippingLink(t *testing.T) {
 	}
 }
 
-func TestStrippingLinkBeforeASlowReceiverOfProtocol1IsNeverNamed(t *testing.T) {
+func TestStrippingLinkBeforeASlowReceiverWithoutCountersIsNeverNamed(t *testing.T) {
 	for seed := range uint64(300) {
 		faults := formatLinkFault("strip_mark", "probability=0.3") + uncountedReceiver +
 			"network-fault kind=delay switch_id=b id=slow flows=1 delay=" + []string{"156ms", "600ms", "2s"}[seed%3] + "\n"
@@ -164,9 +164,9 @@ func TestStrippingLinkBeforeASlowReceiverOfProtocol1IsNeverNamed(t *testing.T) {
 	}
 }
 
-func TestStrippingLinkBetweenAgentsOfProtocol1IsNeverNamed(t *testing.T) {
+func TestStrippingLinkBetweenAgentsWithoutCountersIsNeverNamed(t *testing.T) {
 	t.Parallel()
-	script, err := os.ReadFile("testdata/stripping-link-between-agents-of-protocol-1.txt")
+	script, err := os.ReadFile("testdata/stripping-link-between-agents-without-counters.txt")
 	testrequire.NoError(t, err)
 	const firstSeed, seedCount, batchSize = 63, 1000, 100
 	for seed := uint64(firstSeed); seed < firstSeed+seedCount; seed += batchSize {

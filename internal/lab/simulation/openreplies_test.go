@@ -20,7 +20,7 @@ func TestFlowsThatAreStillInconclusive(t *testing.T) {
 	}{
 		"the inventory does not know the backend of a single query": {query + " stage switch_ids=c,d\n" + hintedTrace + denial, pb.Outcome_denied},
 		"an agent that does not follow deliveries misses the reply to a single query": {
-			query + " stage switch_ids=c\n" + hintedTrace + denial + "tracer-fault kind=use_protocol_1 id=old switches=c\n", pb.Outcome_denied,
+			query + " stage switch_ids=c\n" + hintedTrace + denial + "tracer-fault kind=omit_capabilities id=old switches=c\n", pb.Outcome_denied,
 		},
 		"a small cap has no ID for the first packet at each gateway": {
 			"flow protocol=udp from_outside packets_per_second=0.1 end=15s\n stage switch_ids=g1,g2\n stage switch_ids=b deny_rule=7\n" +

@@ -26,7 +26,7 @@ func TestLinkIsNotNamedIfAStandbyGetsOnlyDamagedMarks(t *testing.T) {
 }
 
 func TestLinkIsNotNamedIfAStandbyGetsNoMark(t *testing.T) {
-	for _, faults := range []string{formatLinkFault("strip_mark", "START"), formatLinkFault("corrupt_mark", "START") + "tracer-fault kind=use_protocol_1 id=old\n"} {
+	for _, faults := range []string{formatLinkFault("strip_mark", "START"), formatLinkFault("corrupt_mark", "START") + "tracer-fault kind=omit_capabilities id=old\n"} {
 		for _, start := range []string{"start=0s", "start=12s"} {
 			for _, flow := range []string{"packets_per_second=10", "packets_per_second=100 source_port_count=500"} {
 				expectNoFailures(t, strings.ReplaceAll("settings arm_ahead\nflow to_outside "+flow+"\n stage switch_ids=a\n stage switch_ids=g1 standby_id=g2\n"+forwardTraceLine+

@@ -92,7 +92,7 @@ func TestWaitingWildcardFindsADeadBackendAmongMany(t *testing.T) {
 
 func TestWaitingWildcardNeedsHopCounters(t *testing.T) {
 	const script = "settings seed=1 arm_ahead\n" + shortConnections + "\n stage switch_ids=a\n stage switch_ids=m\n stage switch_ids=b\n" + waitingTraceLine
-	result, _ := runScript(t, script+"tracer-fault kind=use_protocol_1 id=old switches=m\n")
+	result, _ := runScript(t, script+"tracer-fault kind=omit_capabilities id=old switches=m\n")
 	if cause := result.GetDirections()[0].GetCause(); result.GetReason() != pb.InconclusiveReason_sample_incomplete || cause.GetSwitchId() != "m" {
 		t.Errorf("verdict = %s, cause %v, expected sample_incomplete at m", result.GetOutcome(), cause)
 	}

@@ -33,10 +33,6 @@ type Epoch struct {
 	requestedReadings []requestedReading
 	// hopSnapshots are ordered by time.
 	hopSnapshots []hopSnapshot
-	// samplerReadings has the statuses of each sampler that lacks MatchCounts, oldest first. acceptsProbes is set once the
-	// sampler with ProbeCheckID has opened.
-	samplerReadings map[uint64][]samplerReading
-	acceptsProbes   bool
 	// hasFingerprints is that of the latest status.
 	hasFingerprints bool
 	queries         queryState

@@ -42,7 +42,7 @@ func makeBatch(record wire.Record, event *pb.Event) *pb.RecordBatch {
 func (c visitCase) buildLog(t *testing.T, isLeaveFirst bool) *Log {
 	log := &Log{}
 	for _, switchID := range []string{"a", "b"} {
-		testrequire.NoError(t, log.AddStatus(switchID, &pb.HopStatus{Epoch: 1, State: pb.ArmState_armed, ProtocolVersion: 2}, 0, 0))
+		testrequire.NoError(t, log.AddStatus(switchID, &pb.HopStatus{Epoch: 1, State: pb.ArmState_armed}, 0))
 	}
 	testrequire.NoError(t, log.AddBatch("b", &pb.RecordBatch{Tag: 1, Epoch: 1, Watermark: c.watermark}))
 	batches := map[string]*pb.RecordBatch{
@@ -109,13 +109,13 @@ func TestClaimCoversOnlyWhatItsWatermarkHas(t *testing.T) {
 		{"replayed after the watermark", &pb.ClaimStatus{RecordCount: 2}, pb.MarkCheck_claim_awaited},
 	} {
 		log := visitCase{peer: "c", watermark: &pb.Watermark{Time: int64(2 * leaveTime)}}.buildLog(t, true)
-		status := &pb.HopStatus{Epoch: 1, State: pb.ArmState_armed, ProtocolVersion: 2, HasCompactMarks: true}
-		testrequire.NoError(t, log.AddStatus("b", status, 0, 0))
+		status := &pb.HopStatus{Epoch: 1, State: pb.ArmState_armed, HasCompactMarks: true}
+		testrequire.NoError(t, log.AddStatus("b", status, 0))
 		departure.Flow = log.tuples[0]
 		log.FindEpoch("b", 1).RequestClaim(departure)
 		if testCase.status != nil {
 			testCase.status.ClaimId, status.Claims = log.FindEpoch("b", 1).ListOpenClaims()[0].GetClaimId(), []*pb.ClaimStatus{testCase.status}
-			testrequire.NoError(t, log.AddStatus("b", status, 0, 0))
+			testrequire.NoError(t, log.AddStatus("b", status, 0))
 		}
 		s := summarizer{log: log}
 		if actual := s.checkClaim(&pb.HopEvidence{SwitchId: "b", CurrentEpoch: 1}, departure); actual != testCase.expected {

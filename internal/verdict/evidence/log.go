@@ -139,9 +139,8 @@ func (l *Log) openEpoch(switchID string, epochID uint64) (*Epoch, error) {
 	return epoch, nil
 }
 
-// AddStatus adds a status that answers a request of this collector and arrived at responseTime on its clock. traceAge is
-// at most the trace_age of that request.
-func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime, traceAge time.Duration) error {
+// AddStatus adds a status that answers a request of this collector and arrived at responseTime on its clock.
+func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime time.Duration) error {
 	if status.GetEpoch() == 0 {
 		return nil
 	}
@@ -154,14 +153,9 @@ func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime, tra
 		ReplyTime: status.GetReplyTime(), ResponseTime: int64(responseTime),
 	}
 	epoch.addClockSample(sample)
-	epoch.addSamplerReadings(status)
 	epoch.hasFingerprints = status.GetHasFingerprints()
 	epoch.facts.AgentStartTime, epoch.facts.DatapathUptime = status.GetAgentStartTime(), status.GetDatapathUptime()
 	epoch.facts.HasLossSign = epoch.facts.GetHasLossSign() || status.GetSuspectsLoss() || status.GetDeliveryGapCount() > 0
-	if status.GetProtocolVersion() < 2 && epoch.facts.CorruptMarksSince == nil {
-		// Its watermarks do not say this, and go back as far as the request asked.
-		epoch.facts.CorruptMarksSince = new(status.GetReceiveTime() - int64(traceAge))
-	}
 	if status.GetState() == pb.ArmState_armed {
 		epoch.facts.Confirmed, epoch.facts.ArmedSince, epoch.facts.UnarmedSince = true, status.GetArmedSince(), status.GetUnarmedSince()
 		epoch.facts.UnarmedUntil = nil

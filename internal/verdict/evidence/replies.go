@@ -103,8 +103,7 @@ func (s *summarizer) assignDelivery(origins []replyOrigin, delivery *record) boo
 
 // mayHaveOpenedLate reports whether a reply to the delivery at deliveryTime may have passed before origin opened.
 func (s *summarizer) mayHaveOpenedLate(origin *replyOrigin, deliveryTime fact.Time) bool {
-	openTime := cmp.Or(origin.OpenBy, &origin.Open.Start)
-	return deliveryTime.Precedes(*openTime) && (!origin.GetFollowsDeliveries() || !s.prover.HasFollowedDeliveries(&origin.Sampling))
+	return deliveryTime.Precedes(origin.Open.Start) && (!origin.GetFollowsDeliveries() || !s.prover.HasFollowedDeliveries(&origin.Sampling))
 }
 
 // hasWatched reports whether origin has seen replies to its deliveries, or would have if there were any.

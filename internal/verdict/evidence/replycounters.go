@@ -44,9 +44,9 @@ func (c *ReplyCounter) AddStatus(status *pb.HopStatus) {
 	if sampler == nil {
 		return
 	}
-	if c.state = sampler.GetState(); c.epoch != status.GetEpoch() && c.MatchedCount == 0 && (sampler.OpenTime != nil || c.state == pb.SamplerState_sampler_open) {
-		// An agent of protocol 1 reports no times.
-		c.epoch, c.openTime, c.readTime = status.GetEpoch(), cmp.Or(sampler.GetOpenTime(), status.GetReplyTime()), math.MinInt64
+	c.state = sampler.GetState()
+	if c.epoch != status.GetEpoch() && c.MatchedCount == 0 && sampler.OpenTime != nil {
+		c.epoch, c.openTime, c.readTime = status.GetEpoch(), sampler.GetOpenTime(), math.MinInt64
 	}
 	if c.epoch == status.GetEpoch() {
 		c.MatchedCount, c.readTime = max(c.MatchedCount, sampler.GetMatchedCount()), max(c.readTime, cmp.Or(sampler.GetCloseTime(), status.GetReplyTime()))

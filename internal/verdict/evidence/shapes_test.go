@@ -77,7 +77,7 @@ func buildRandomLog(t *testing.T, seed uint64) (*Log, *pb.Evidence) {
 		Destinations: []*pb.Destination{{Direction: pb.Direction_forward, Addresses: []string{"10.0.0.2"}, Ports: []string{"server/eth0"}, SwitchIds: []string{"s3"}}},
 	}
 	for index := range testSwitchCount {
-		if err := log.AddStatus(fmt.Sprint("s", index), &pb.HopStatus{Epoch: 1, State: pb.ArmState_armed, ProtocolVersion: 2}, time.Millisecond, 0); err != nil {
+		if err := log.AddStatus(fmt.Sprint("s", index), &pb.HopStatus{Epoch: 1, State: pb.ArmState_armed}, time.Millisecond); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -55,7 +55,6 @@ func (l *Log) summarizeTable(table *packetTable, evidence *pb.Evidence) *proof.P
 	s.addEpochs()
 	s.nameAddressHolders()
 	s.withholdCompleteness()
-	s.boundUnmarkableCounts()
 	l.foreignFlowIndexes = nil
 	s.excludeForeignReplies()
 	s.voidSharedMarks()

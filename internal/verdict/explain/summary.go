@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/util/packetset"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -53,7 +54,7 @@ func (w wording) summarizeVerdict(omittedPrefix string) string {
 	}
 	sentences = append(sentences, w.describeEarlyEnd(), delays)
 	if filter := FormatFilter(w.trace.GetRequest().GetFilter()); filter != "" {
-		sentences = append(sentences, describeFilter(filter, findDirection(verdict, pb.Direction_forward)))
+		sentences = append(sentences, describeFilter(filter, verdict))
 	}
 	if verdict.GetOutcome() == pb.Outcome_no_loss && w.trace.GetRequest().GetDirections() == pb.Directions_both_directions && findDirection(verdict, pb.Direction_reply) == nil {
 		sentences = append(sentences, "Replies were not sampled.")
@@ -79,10 +80,11 @@ func (w wording) describeEarlyEnd() string {
 	return "The trace ended early" + prefixIfSet(", after sampling ", w.formatPeriod(result.GetSamplePeriod())) + ", so it shows no loss that began later."
 }
 
-func describeFilter(filter string, forward *pb.DirectionResult) string {
-	if slices.ContainsFunc(forward.GetNodes(), func(node *pb.PathNode) bool {
+func describeFilter(filter string, verdict *pb.Verdict) string {
+	isUncountedFirstHop := func(node *pb.PathNode) bool {
 		return node.GetHopIndex() == 0 && node.GetArrivedCount() > 1 && node.GetFlowCounts().GetCoverage() == pb.CountCoverage_counts_absent
-	}) {
+	}
+	if !fact.FiltersApplied.AppliesTo(verdict.GetFormatVersion()) && slices.ContainsFunc(findDirection(verdict, pb.Direction_forward).GetNodes(), isUncountedFirstHop) {
 		return "The filter " + filter + " may not have applied: the first hop reported no flow counts, and an agent of protocol 1 ignores filters."
 	}
 	return "Only forward packets with " + filter + " were sampled."

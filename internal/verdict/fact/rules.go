@@ -74,6 +74,8 @@ const (
 	AdviceByObstacle
 	// GrantsShowMatches: A predicted origin with a grant of several IDs had matched.
 	GrantsShowMatches
+	// FiltersApplied: Each agent applies the filter of the request. Before, the wording doubts one without flow counts.
+	FiltersApplied
 )
 
 // formatRanges has the first and the last format of each rule.
@@ -110,6 +112,7 @@ var formatRanges = [...]struct{ first, last uint32 }{
 	QualifiedResults:      {5, FormatVersion},
 	AdviceByObstacle:      {5, FormatVersion},
 	GrantsShowMatches:     {5, FormatVersion},
+	FiltersApplied:        {5, FormatVersion},
 }
 
 // AppliesTo reports whether evidence with formatVersion is judged with r.

@@ -72,7 +72,7 @@ type Sampling struct {
 	IsSuperseded bool
 	// Open is from the first time at which a sampler saw the port's packets until the last. Unknown ends are distant.
 	Open Interval
-	// OpenBy is set instead with an agent of protocol 1. It is a time by which a sampler had opened.
+	// OpenBy is set instead in stored evidence of agent protocol 1. It is a time by which a sampler had opened.
 	OpenBy *Time
 }
 

@@ -410,7 +410,7 @@ type Sampler struct {
 	Stop      bool    `protobuf:"varint,12,opt,name=stop,proto3" json:"stop,omitempty"`
 	// The samplers of one trace that have the same rate_group share marks_per_second.
 	RateGroup uint32 `protobuf:"varint,13,opt,name=rate_group,json=rateGroup,proto3" json:"rate_group,omitempty"`
-	// Agent protocol 1 ignores it. Packets that fail it are neither marked nor counted as matched.
+	// Packets that fail it are neither marked nor counted as matched.
 	Filter *PacketFilter `protobuf:"bytes,14,opt,name=filter,proto3" json:"filter,omitempty"`
 	// Unless it is 0, only ICMP echo messages with this identifier match. It is set only for an agent that has reported it
 	// in a Departure.
@@ -1168,7 +1168,7 @@ type HopStatus struct {
 	ReleaseDeclined bool `protobuf:"varint,15,opt,name=release_declined,json=releaseDeclined,proto3" json:"release_declined,omitempty"`
 	// The epochs of earlier agents whose records the hop still holds. Fetch gets them.
 	EndedEpochs []*EndedEpoch `protobuf:"bytes,21,rep,name=ended_epochs,json=endedEpochs,proto3" json:"ended_epochs,omitempty"`
-	// The version of the agent protocol. 0 stands for 1.
+	// The version of the agent protocol. 0 stands for 1, which collectors refuse.
 	ProtocolVersion uint32 `protobuf:"varint,24,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// The agent supports Sampler.follows_deliveries.
 	FollowsDeliveries bool `protobuf:"varint,30,opt,name=follows_deliveries,json=followsDeliveries,proto3" json:"follows_deliveries,omitempty"`
@@ -1178,6 +1178,8 @@ type HopStatus struct {
 	TracksRequests bool `protobuf:"varint,63,opt,name=tracks_requests,json=tracksRequests,proto3" json:"tracks_requests,omitempty"`
 	// The agent reports Watermark.hop_readings.
 	CountsHops bool `protobuf:"varint,100,opt,name=counts_hops,json=countsHops,proto3" json:"counts_hops,omitempty"`
+	// The agent reports no Watermark.flow_readings, and counts only on request. An agent of 0.3.0 does not state this.
+	LacksFlowCounters bool `protobuf:"varint,250,opt,name=lacks_flow_counters,json=lacksFlowCounters,proto3" json:"lacks_flow_counters,omitempty"`
 	// The agent supports RecordBatch.fingerprints, Subscribe.fingerprint_scopes and Subscribe.fingerprint_queries.
 	HasFingerprints bool `protobuf:"varint,25,opt,name=has_fingerprints,json=hasFingerprints,proto3" json:"has_fingerprints,omitempty"`
 	// The switch logs, or declares a gap for, a probe that arrives with the protocol type of probes, and sends none with another.
@@ -1397,6 +1399,13 @@ func (x *HopStatus) GetTracksRequests() bool {
 func (x *HopStatus) GetCountsHops() bool {
 	if x != nil {
 		return x.CountsHops
+	}
+	return false
+}
+
+func (x *HopStatus) GetLacksFlowCounters() bool {
+	if x != nil {
+		return x.LacksFlowCounters
 	}
 	return false
 }
@@ -2066,7 +2075,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\xc2\r\n" +
+	"\x14_stored_record_count\"\xf3\r\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -2094,7 +2103,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x0fcounts_prefixes\x187 \x01(\bR\x0ecountsPrefixes\x12'\n" +
 	"\x0ftracks_requests\x18? \x01(\bR\x0etracksRequests\x12\x1f\n" +
 	"\vcounts_hops\x18d \x01(\bR\n" +
-	"countsHops\x12)\n" +
+	"countsHops\x12/\n" +
+	"\x13lacks_flow_counters\x18\xfa\x01 \x01(\bR\x11lacksFlowCounters\x12)\n" +
 	"\x10has_fingerprints\x18\x19 \x01(\bR\x0fhasFingerprints\x124\n" +
 	"\x16accepts_probe_protocol\x18\x1b \x01(\bR\x14acceptsProbeProtocol\x12+\n" +
 	"\x11has_compact_marks\x18\x82\x01 \x01(\bR\x0fhasCompactMarks\x121\n" +
