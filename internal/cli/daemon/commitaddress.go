@@ -25,13 +25,13 @@ func (p *controllerProcess) serveCollector(connection *tls.Conn) {
 	defer cancel()
 	if err := connection.HandshakeContext(ctx); err != nil {
 		if !errors.Is(err, io.EOF) { // A check of the port is no failure.
-			p.logger.Warn("a TLS handshake at the store address failed", "client_address", connection.RemoteAddr().String(), "error", err)
+			p.logger.Warn("a TLS handshake at the store address failed", "client_address", connection.RemoteAddr().String(), "error", commit.ExplainHandshakeError(err))
 		}
 		return
 	}
 	state := connection.ConnectionState()
 	identity, _ := pki.ParseIdentity(state.PeerCertificates[0]) // The handshake has parsed it.
-	if !slices.Contains(commit.ListAcceptedProtocols(), state.NegotiatedProtocol) {
+	if state.NegotiatedProtocol != commit.ProtocolName {
 		p.logger.Warn("refused a collector that asks for direct access to the store; upgrade it",
 			"collector", identity.Name, "protocol", state.NegotiatedProtocol, "expected_protocol", commit.ProtocolName)
 	} else if p.mayOpenExternalEtcd(state.PeerCertificates[0]) {
@@ -55,7 +55,7 @@ func (p *controllerProcess) serveStoreAddress(ctx context.Context) error {
 		return fmt.Errorf("--store-address is %q: %w", p.options.storeAddress, err)
 	}
 	config := p.credentials.ServerConfig(pki.RoleCollector)
-	config.NextProtos = commit.ListAcceptedProtocols()
+	config.NextProtos = []string{commit.ProtocolName}
 	context.AfterFunc(ctx, func() { _ = listener.Close() }) // It interrupts Accept.
 	for {
 		connection, err := listener.Accept()

@@ -142,7 +142,7 @@ func (n *node) checkEtcdClients(ctx context.Context, address string) (isControll
 	config.NextProtos = []string{"h2"}
 	if options.authorityPath == "" {
 		// An external etcd can have a controller's certificate, but only a controller selects the protocol of collectors.
-		config.NextProtos = append(commit.ListAcceptedProtocols(), "http/1.1")
+		config.NextProtos = []string{commit.ProtocolName, "http/1.1"}
 	}
 	config.ServerName, _, _ = net.SplitHostPort(address) // parseEndpoints has split it.
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
@@ -156,7 +156,7 @@ func (n *node) checkEtcdClients(ctx context.Context, address string) (isControll
 	if err := secured.HandshakeContext(ctx); err != nil {
 		return false, err
 	}
-	if slices.Contains(commit.ListAcceptedProtocols(), secured.ConnectionState().NegotiatedProtocol) {
+	if secured.ConnectionState().NegotiatedProtocol == commit.ProtocolName {
 		return true, nil
 	}
 	if request == nil {

@@ -74,7 +74,6 @@ func (s *Service) handleHeartbeat(heartbeat *pb.ControllerHeartbeat, isFromListi
 		s.clock.AddReading(name, s.now(), time.Unix(0, heartbeat.GetWallTime()))
 	}
 	if isFromListing {
-		s.availability.AddStoredHeartbeat(heartbeat, s.now()-max(0, s.config.GetWallTime().Sub(time.Unix(0, heartbeat.GetWallTime()))))
 		return
 	}
 	var memberNames []string

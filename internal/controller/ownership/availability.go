@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -30,19 +29,6 @@ type servedPeriod struct{ startTime, endTime time.Duration }
 // AddPeerHeartbeat takes a new heartbeat of another controller.
 func (a *Availability) AddPeerHeartbeat(heartbeat *pb.ControllerHeartbeat) {
 	a.peerDuration = max(a.peerDuration, time.Duration(heartbeat.GetServedDuration()))
-}
-
-// AddStoredHeartbeat takes a heartbeat that was written at writeTime, before this controller started. A controller of 0.2.0 reports
-// no duration and stops at the upgrade, but its sequence shows for how long it had a quorum, and no fact shows an outage in that time.
-func (a *Availability) AddStoredHeartbeat(heartbeat *pb.ControllerHeartbeat, writeTime time.Duration) {
-	if a.hasOwnHeartbeat || heartbeat.ServedDuration != nil || len(heartbeat.GetCollectors()) == 0 {
-		return
-	}
-	periods := append(slices.Clone(a.periods), servedPeriod{writeTime - time.Duration(heartbeat.GetSequence())*HeartbeatInterval, writeTime})
-	a.periods = nil
-	for _, period := range slices.SortedFunc(slices.Values(periods), func(x, y servedPeriod) int { return cmp.Compare(x.endTime, y.endTime) }) {
-		a.addPeriod(period.startTime, period.endTime)
-	}
 }
 
 // AddOwnHeartbeat notes that the controller saw its own heartbeat at now, and whether a collector is live.

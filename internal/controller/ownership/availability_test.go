@@ -43,24 +43,3 @@ func TestAvailabilityHasOnlyTimesWithALiveCollector(t *testing.T) {
 		}
 	}
 }
-
-func TestReleasedControllerShowsNoOutageBeforeTheUpgrade(t *testing.T) {
-	const upgradeTime = 20 * time.Second
-	collectors := []*pb.CollectorStatus{{Name: "collector-1"}}
-	for name, test := range map[string]struct {
-		heartbeat                *pb.ControllerHeartbeat
-		writeTime, expectedStart time.Duration
-	}{
-		"rolling upgrade":         {&pb.ControllerHeartbeat{Sequence: 80, Collectors: collectors}, upgradeTime, 0},
-		"stopped before":          {&pb.ControllerHeartbeat{Sequence: 40, Collectors: collectors}, upgradeTime / 2, upgradeTime},
-		"no collector":            {&pb.ControllerHeartbeat{Sequence: 80}, upgradeTime, upgradeTime},
-		"duration of 0 is stated": {&pb.ControllerHeartbeat{Sequence: 80, Collectors: collectors, ServedDuration: new(int64(0))}, upgradeTime, upgradeTime},
-	} {
-		var availability Availability
-		availability.AddStoredHeartbeat(test.heartbeat, test.writeTime)
-		availability.AddOwnHeartbeat(upgradeTime, true)
-		if startTime := upgradeTime - availability.GetServedDuration(upgradeTime); startTime != test.expectedStart {
-			t.Errorf("%s: the last period starts at %s, expected %s", name, startTime, test.expectedStart)
-		}
-	}
-}

@@ -27,15 +27,19 @@ func newSite() site {
 	return site{service, web.NewHandler(service, apitest.Authenticator{}, &apitest.SignOutLog{}, slog.Default())}
 }
 
-// send posts form if it is not nil. headers are pairs of a name and a value.
+// send posts form if it is not nil. token is an API token, or the value of a session's cookie. headers are pairs of a name and a value.
 func (s site) send(token, path string, form url.Values, headers ...string) *httptest.ResponseRecorder {
 	request := httptest.NewRequest(http.MethodGet, "https://controller.example"+path, nil)
 	if form != nil {
 		request = httptest.NewRequest(http.MethodPost, request.URL.String(), strings.NewReader(form.Encode()))
 		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	}
-	if token != "" {
+	if strings.HasPrefix(token, "1:") {
 		request.AddCookie(&http.Cookie{Name: "__Host-hoptrace-token", Value: token})
+	} else if token != "" {
+		for _, cookie := range web.NewSessionCookies(token) {
+			request.AddCookie(cookie)
+		}
 	}
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])

@@ -66,10 +66,6 @@ func (s *server) requireSession(handle pageHandler) http.Handler {
 
 // resumeSession authenticates the session whose cookies have value.
 func (s *server) resumeSession(writer http.ResponseWriter, request *http.Request, value string) (context.Context, error) {
-	if !strings.HasPrefix(value, encryptedPrefix) {
-		token, _ := url.QueryUnescape(value) // A malformed value gives the empty token, which is refused.
-		return s.authenticate(request, token)
-	}
 	current, err := decodeSession(request.Context(), value)
 	if err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ const (
 	// maxCookieCount holds a session with a token of auth.MaxTokenLength.
 	maxCookieCount  = 6
 	sessionDuration = 12 * time.Hour
-	// encryptedPrefix starts an encrypted session. Any other cookie is a token after url.QueryEscape, which has no colon.
+	// encryptedPrefix starts the value of a session's cookies.
 	encryptedPrefix = "1:"
 	expiryBytes     = 8
 	nonceBytes      = 12
@@ -90,9 +90,15 @@ func writeSession(writer http.ResponseWriter, request *http.Request, current ses
 	setSessionCookies(writer, request, value, int(time.Until(current.expiry).Round(time.Second).Seconds()))
 }
 
+var errSessionInvalid = connect.NewError(connect.CodeUnauthenticated, errors.New("the session has expired, or is not of this cluster"))
+
 // decodeSession returns the session of value, a result of readSessionCookies.
 func decodeSession(ctx context.Context, value string) (session, error) {
-	ciphertext, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(value, encryptedPrefix)) // A malformed value is not authentic.
+	encoded, isEncrypted := strings.CutPrefix(value, encryptedPrefix)
+	if !isEncrypted {
+		return session{}, errSessionInvalid
+	}
+	ciphertext, _ := base64.RawURLEncoding.DecodeString(encoded) // A malformed value is not authentic.
 	aead, hasClusterKey := ctx.Value(sessionCipherKey{}).(cipher.AEAD)
 	if current, isValid := decryptSession(getProcessCipher(), ciphertext); isValid {
 		current.needsClusterKey = hasClusterKey
@@ -104,7 +110,7 @@ func decodeSession(ctx context.Context, value string) (session, error) {
 	if current, isValid := decryptSession(aead, ciphertext); isValid {
 		return current, nil
 	}
-	return session{}, connect.NewError(connect.CodeUnauthenticated, errors.New("the session has expired, or is not of this cluster"))
+	return session{}, errSessionInvalid
 }
 
 func decryptSession(aead cipher.AEAD, ciphertext []byte) (current session, isValid bool) {

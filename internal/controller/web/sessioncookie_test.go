@@ -30,6 +30,10 @@ func TestAnotherPortOfTheHostGetsNoAPIToken(t *testing.T) {
 	}
 }
 
+func TestCookieWithAnUnencryptedTokenIsRefused(t *testing.T) {
+	assertResponse(t, newSite().send("", "/", nil, "Cookie", "__Host-hoptrace-token="+apitest.ViewerToken), http.StatusUnauthorized)
+}
+
 func newSiteWithSecret(secret string) site {
 	var key web.SessionKey
 	key.SetSecret([]byte(secret))

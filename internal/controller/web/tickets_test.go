@@ -8,8 +8,12 @@ import (
 	"html"
 	"io"
 	"net/http"
+	"net/http/cookiejar"
+	"net/url"
 	"strings"
 	"testing"
+
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 )
 
 // httpCaller calls the JSON API and loads pages.
@@ -24,7 +28,12 @@ func newHTTPCaller(cluster lab) httpCaller {
 	authorities.AppendCertsFromPEM([]byte(cluster.runShell("", `cat "$HOPTRACE_CA_FILE"`, 0)))
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}}
 	cluster.t.Cleanup(client.CloseIdleConnections)
-	return httpCaller{cluster.t, client, cluster.find(`page is at (\S+)`)[0], cluster.runShell("", `printf %s "$HOPTRACE_TOKEN"`, 0)}
+	caller := httpCaller{cluster.t, client, cluster.find(`page is at (\S+)`)[0], cluster.runShell("", `printf %s "$HOPTRACE_TOKEN"`, 0)}
+	var err error
+	client.Jar, err = cookiejar.New(nil)
+	testrequire.NoError(cluster.t, err)
+	caller.sendRequest(http.MethodPost, "/sign-in", url.Values{"token": {caller.token}}.Encode())
+	return caller
 }
 
 func (c httpCaller) sendRequest(method, path, body string) string {
@@ -33,7 +42,7 @@ func (c httpCaller) sendRequest(method, path, body string) string {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + c.token}, "Cookie": {"__Host-hoptrace-token=" + c.token}}
+	request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + c.token}}
 	if method == http.MethodPost && !strings.HasPrefix(path, "/hoptrace.v1.") {
 		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	}

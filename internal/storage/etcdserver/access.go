@@ -30,12 +30,12 @@ func (d clientDispatcher) ServerHandshake(rawConnection net.Conn) (net.Conn, cre
 		return nil, nil, err
 	}
 	config := d.config.Credentials.ServerConfig(pki.RoleController, pki.RoleCollector)
-	config.NextProtos = append([]string{"h2"}, commit.ListAcceptedProtocols()...)
+	config.NextProtos = []string{"h2", commit.ProtocolName}
 	connection := d.config.Credentials.NewServerConnection(rawConnection, config)
 	if err := connection.HandshakeContext(d.ctx); err != nil { // gRPC sets a deadline.
 		_ = connection.Close()                             // The connection is being discarded.
 		if !errors.Is(err, io.EOF) && d.ctx.Err() == nil { // A check of the port is no failure.
-			d.config.Logger.Warn("a TLS handshake at the store address failed", "client_address", rawConnection.RemoteAddr().String(), "error", err)
+			d.config.Logger.Warn("a TLS handshake at the store address failed", "client_address", rawConnection.RemoteAddr().String(), "error", commit.ExplainHandshakeError(err))
 		}
 		return nil, nil, err
 	}

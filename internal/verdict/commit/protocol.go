@@ -1,6 +1,10 @@
 package commit
 
-import "time"
+import (
+	"fmt"
+	"strings"
+	"time"
+)
 
 // A collector and a controller exchange pb.CollectorReport and pb.ControllerMessage over mutual TLS, each message
 // preceded by its size as a varint.
@@ -15,6 +19,11 @@ const (
 	SessionTimeout = 5 * time.Second
 )
 
-// ListAcceptedProtocols returns the protocols that a controller serves. Collectors of the second write evidence of
-// format 3, and keep their traces running while the controllers are upgraded.
-func ListAcceptedProtocols() []string { return []string{ProtocolName, "hoptrace-commit/1"} }
+// ExplainHandshakeError adds the remedy to err if a server's TLS handshake failed because the client did not offer ProtocolName.
+func ExplainHandshakeError(err error) error {
+	// crypto/tls has no type for this error. Its text lists the protocols that the client offered.
+	if strings.Contains(err.Error(), "unsupported application protocols") {
+		return fmt.Errorf("%w, expected %s; upgrade the collector", err, ProtocolName)
+	}
+	return err
+}
