@@ -18,15 +18,9 @@ import (
 	"github.com/curiocloud/hoptrace/internal/storage/store"
 	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
 	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
+	"github.com/curiocloud/hoptrace/internal/storage/store/migrate"
 	"github.com/curiocloud/hoptrace/internal/util/contexttime"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
-)
-
-// A backup is a header and then a Zstandard stream of length-prefixed pb.BackupRecord messages.
-const (
-	backupHeader = "hoptrace backup 2\n"
-	// A backup with firstBackupHeader has no archive.
-	firstBackupHeader = "hoptrace backup 1\n"
 )
 
 // ErrIncompleteBackup is returned by Backup after it has written a valid backup that lacks damaged data.
@@ -42,7 +36,7 @@ func (a *Archive) Backup(ctx context.Context, output io.Writer) error {
 		err = a.clock.Observe(ctx)
 	}
 	if err == nil {
-		_, err = io.WriteString(output, backupHeader)
+		_, err = io.WriteString(output, migrate.BackupHeader)
 	}
 	if err != nil {
 		return fmt.Errorf("back up: %w", err)

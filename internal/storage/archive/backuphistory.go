@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
 	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
+	"github.com/curiocloud/hoptrace/internal/storage/store/migrate"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -60,14 +60,9 @@ func encodeBackupHistory(earlierIDs []uint64, latestID uint64) string {
 func encodeRestoredHistory(manifest *pb.BackupArchive, trailer *pb.BackupRecord) string {
 	switch {
 	case manifest.GetBackupId() == 0:
-		return encodeBackupHistory(nil, deriveBackupID(trailer))
+		return encodeBackupHistory(nil, migrate.DeriveBackupID(trailer))
 	case trailer.GetIsIncomplete(): // The earlier backups may have the only copy of what it omits.
 		return encodeBackupHistory(nil, manifest.GetBackupId())
 	}
 	return encodeBackupHistory(manifest.GetEarlierBackupIds(), manifest.GetBackupId())
-}
-
-// deriveBackupID returns an ID for a backup of 0.2.0 or earlier from its verified checksum.
-func deriveBackupID(trailer *pb.BackupRecord) uint64 {
-	return binary.BigEndian.Uint64(trailer.GetSha256())
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/storage/store"
+	"github.com/curiocloud/hoptrace/internal/storage/store/migrate"
 )
 
 const (
@@ -97,12 +98,12 @@ func (a *Archive) countUnpinned(current *view, samples []historySample, usage st
 	return count
 }
 
-// removeObsoleteKeys ends when the store has no keys of format 2 left that nothing reads.
+// removeObsoleteKeys ends when the store has no keys of an earlier format left that nothing reads.
 func (a *Archive) removeObsoleteKeys(ctx context.Context) {
 	ctx, finish := context.WithCancel(ctx)
 	defer finish()
 	a.repeat(ctx, "remove obsolete keys", a.config.Interval, stepTimeout, func(ctx context.Context, _ *view) (hasMore bool, err error) {
-		if hasMore, err = a.store.RemoveObsoleteKeys(ctx); !hasMore && err == nil {
+		if hasMore, err = migrate.RemoveObsoleteKeys(ctx, a.store.DB); !hasMore && err == nil {
 			finish()
 		}
 		return hasMore, err

@@ -227,16 +227,6 @@ func (r *restoreSession) loadRecord(ctx context.Context, record *pb.BackupRecord
 		return r.loadValue(ctx, string(content.Value.GetKey()), content.Value.GetValue())
 	case *pb.BackupRecord_Archived:
 		return r.appendRecord(ctx, store.Record{Trace: content.Archived.GetTrace(), Evidence: content.Archived.GetEvidence()}, content.Archived.GetAge())
-	case *pb.BackupRecord_Trace:
-		trace, tag := content.Trace, mark.Tag(content.Trace.GetTag())
-		err := r.loadValue(ctx, layout.FormatTagKey(layout.TracePrefix, tag), []byte(layout.EncodeMessage(trace.GetTrace())))
-		if err == nil && trace.GetVerdict() != nil {
-			err = r.loadValue(ctx, layout.FormatTagKey(layout.VerdictPrefix, tag), []byte(layout.EncodeMessage(trace.GetVerdict())))
-		}
-		if err == nil && trace.GetActive() != nil {
-			err = r.loadActiveTrace(ctx, layout.FormatTagKey(layout.ActivePrefix, tag), trace.GetActive())
-		}
-		return err
 	}
 	return fmt.Errorf("%w: it has an unexpected record of type %T", ErrInvalidBackup, record.GetContent())
 }

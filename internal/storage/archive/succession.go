@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
+	"github.com/curiocloud/hoptrace/internal/storage/store/migrate"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -81,14 +82,14 @@ func (o *backupOutline) checkAncestry(later *backupOutline, rangeIndex int) erro
 	return ErrSuccessionUnknown
 }
 
-// readDerivedID reads the rest of the backup, and returns the result of deriveBackupID, or 0 if it is truncated or corrupt.
+// readDerivedID reads the rest of the backup, and returns the result of migrate.DeriveBackupID, or 0 if it is truncated or corrupt.
 func (o *backupOutline) readDerivedID() uint64 {
 	for o.reader.trailer == nil {
 		if _, err := o.reader.readRecord(); err != nil && !errors.Is(err, io.EOF) {
 			return 0
 		}
 	}
-	return deriveBackupID(o.reader.trailer)
+	return migrate.DeriveBackupID(o.reader.trailer)
 }
 
 func readBackupOutline(input io.Reader) (*backupOutline, error) {

@@ -11,9 +11,6 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// obsoleteKeysPerDelete bounds the time for which one removal delays the other writes of etcd.
-const obsoleteKeysPerDelete = 4096
-
 // RemoveTraces removes tags, which the archive has, and changes the value of layout.RemovedPositionKey to nextPosition, if
 // that is position. The condition keeps a late copy from removing a trace of a restored store. It returns the revision after the attempt.
 func (s *Store) RemoveTraces(ctx context.Context, tags []mark.Tag, position, nextPosition string) (revision int64, err error) {
@@ -32,20 +29,4 @@ func (s *Store) RemoveTraces(ctx context.Context, tags []mark.Tag, position, nex
 		return 0, err
 	}
 	return response.Header.Revision, nil
-}
-
-// RemoveObsoleteKeys deletes some of the keys that format 2 kept for lists and incidents. It returns false when none is left.
-func (s *Store) RemoveObsoleteKeys(ctx context.Context) (hasMore bool, err error) {
-	for _, keys := range layout.ListObsoleteRanges() {
-		response, err := s.Transact(ctx, kv.BulkRead, keys.NewGet(clientv3.WithKeysOnly(), clientv3.WithLimit(obsoleteKeysPerDelete)))
-		if err != nil {
-			return false, err
-		}
-		if page := kv.GetKeyValues(response.Responses[0]); len(page) > 0 {
-			keys.End = string(page[len(page)-1].Key) + "\x00"
-			_, err = s.Transact(ctx, kv.BulkWrite, keys.NewDelete())
-			return true, err
-		}
-	}
-	return false, nil
 }

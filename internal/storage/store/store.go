@@ -15,6 +15,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/storage/inventory/table"
 	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
+	"github.com/curiocloud/hoptrace/internal/storage/store/migrate"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -64,15 +65,17 @@ type Store struct {
 	goroutines sync.WaitGroup
 }
 
-// Open is kv.Open for a Store.
+// Open is kv.Open for a Store. It converts a store of an earlier format.
 func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store, error) {
+	logger := cmp.Or(options.Logger, slog.Default())
+	options.Converter = migrate.StoreConverter{Logger: logger}
 	db, err := kv.Open(ctx, client, options)
 	if err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
 	background, cancel := context.WithCancel(context.Background())
 	s := &Store{
-		DB: db, logger: cmp.Or(options.Logger, slog.Default()), cancel: cancel,
+		DB: db, logger: logger, cancel: cancel,
 		space: spaceAccount{claims: map[mark.Tag]*SpaceRequest{}},
 	}
 	s.tags.slot, s.tags.prefetchRequests, s.barrier.requested = make(chan struct{}, 1), make(chan mark.Tag, 1), make(chan struct{}, 1)
@@ -94,6 +97,10 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store
 		s.goroutines.Go(func() { run(background) })
 	}
 	return s, nil
+}
+
+func (s *Store) addMissingChecksums(ctx context.Context) {
+	migrate.AddMissingChecksums(ctx, s.DB, func(percent int64) bool { return s.space.check(0, percent) == nil })
 }
 
 // Close stops the background work of s. Pending and later operations fail.

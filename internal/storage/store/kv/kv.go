@@ -56,6 +56,8 @@ type Options struct {
 	Logger *slog.Logger
 	// WatchClient opens watch streams. It is required with an in-process client, and otherwise unused.
 	WatchClient etcdserverpb.WatchClient
+	// Converter may be nil. A store of an earlier format then gives ErrUnsupportedFormat.
+	Converter Converter
 	// Peers defaults to the endpoints of the client.
 	Peers Peers
 	// QuotaBytes defaults to the size at which etcd refuses writes, which also limits it. It stands for that size if etcd reports none.
@@ -68,10 +70,11 @@ type Options struct {
 
 // DB is safe for concurrent use.
 type DB struct {
-	pins   revisionPins
-	logger *slog.Logger
-	router *router
-	peers  Peers
+	pins      revisionPins
+	logger    *slog.Logger
+	router    *router
+	peers     Peers
+	converter Converter
 	// A value has a checksum if it was written at checksumRevision or later.
 	checksumRevision atomic.Int64
 	damageLog        rate.Sometimes
@@ -97,7 +100,7 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*DB, e
 	}
 	db := &DB{
 		logger: logger, router: router, peers: cmp.Or[Peers](options.Peers, endpointPeers{router}), damageLog: rate.Sometimes{Interval: time.Second},
-		quotaBytes: options.QuotaBytes, getLimitBytes: options.GetLimitBytes, getDeniedStatus: options.GetDeniedStatus,
+		converter: options.Converter, quotaBytes: options.QuotaBytes, getLimitBytes: options.GetLimitBytes, getDeniedStatus: options.GetDeniedStatus,
 		readSlots: make(chan struct{}, maxReadCount), outage: make(chan struct{}),
 	}
 	if err := db.probe(ctx); err != nil {

@@ -200,10 +200,3 @@ func NewTraceDeletes(tags []mark.Tag) (operations []clientv3.Op) {
 	}
 	return operations
 }
-
-// ListObsoleteRanges returns the keys of format 2 that nothing reads. There can be millions, so the upgrade leaves them.
-func ListObsoleteRanges() []KeyRange {
-	return []KeyRange{
-		NewPrefixRange(DataPrefix + "trace-outcome/"), NewPrefixRange(DataPrefix + "loss/"), NewPrefixRange(DataPrefix + "early-expiry"), NewPrefixRange(DataPrefix + "key/"),
-	}
-}
