@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,12 +27,12 @@ const (
 )
 
 func newBatchCommand() *cobra.Command {
+	optionalNames := requesttext.ListFieldNames(func(field requesttext.Field) bool { return field.Section != "" })
 	command := &cobra.Command{
 		Use:   "batch FILE",
 		Short: "Trace every row of a CSV or JSON Lines file",
 		Long: "Batch submits one trace for each row of FILE (- reads standard input), and waits for the verdicts.\n" +
-			"The fields are flow, and optionally vm, nic, tenant, network, tcp_flags, packet_size, wait_for_loss, direction, probe,\n" +
-			"packet_cap, rate, window, deadline and note.\n" +
+			"The fields are flow, and optionally:\n" + strings.Join(optionalNames, ", ") + ".\n" +
 			"Flags give the values for empty fields. Nothing is submitted if a row is malformed.\n\n" +
 			"The exit code is that of a refused row, or else the first that occurs of 4 dropped, 3 denied, 5 inconclusive, 0 no_loss.",
 		Example: "  printf 'vm,flow\\nvm-42,tcp 10.0.1.5:* -> 10.0.2.9:443\\n' | hoptrace batch - --note 'ticket 4711'",

@@ -15,7 +15,10 @@ const (
 	maxReportedErrorCount = 20
 )
 
-var batchSchema = &rowfile.Schema{Columns: requesttext.FieldNames, BooleanColumns: []string{"probe", "wait_for_loss"}, TextColumns: []string{"note"}}
+var batchSchema = &rowfile.Schema{
+	Columns: requesttext.FieldNames, TextColumns: []string{"note"},
+	BooleanColumns: requesttext.ListFieldNames(func(field requesttext.Field) bool { return field.GetKind() == requesttext.KindBoolean }),
+}
 
 // batchRow is one request of a batch file and, later, its result.
 type batchRow struct {

@@ -4,13 +4,9 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/curiocloud/hoptrace/internal/cli/client"
 	"github.com/curiocloud/hoptrace/internal/input/flowtext"
@@ -19,76 +15,6 @@ import (
 	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
-
-// submitOptions are the flags that trace, rerun and batch share.
-type submitOptions struct {
-	set                  *pflag.FlagSet
-	packetCap            uint32
-	rate                 float64
-	window, deadline     time.Duration
-	direction            *choice
-	probe, noWait        bool
-	waitForLoss, isBatch bool
-	tenant, network      string
-	tcpFlags, packetSize string
-	note, idempotencyKey string
-	isKeyGenerated       bool
-}
-
-func addSubmitFlags(command *cobra.Command) *submitOptions {
-	set := command.Flags()
-	set.SortFlags = false
-	options := &submitOptions{set: set}
-	set.StringVar(&options.tenant, "tenant", "", "the tenant in whose networks a private address is looked up, without a VM")
-	set.StringVar(&options.network, "network", "", "the network in which a private address is looked up, without a VM")
-	set.StringVar(&options.tcpFlags, "tcp-flags", "", "only packets with these `flags` set or, after -, clear: syn,-ack; any removes the condition")
-	set.StringVar(&options.packetSize, "packet-size", "", "only IP packets of this `size` in bytes: 1500, 100-200 or 1400-; any removes the condition")
-	set.BoolVar(&options.waitForLoss, "wait-for-loss", false, "watch the flow's counters for the window (default 10m), and spend most of the cap when loss begins")
-	options.direction = addChoiceFlag(command, "direction", "", "whether replies are traced too (default both; forward with --probe)", "", "both", "forward")
-	set.BoolVar(&options.probe, "probe", false, "trace synthetic packets, for a flow that is idle (not from a Linux or Open vSwitch host)")
-	set.Uint32Var(&options.packetCap, "packet-cap", 0, "most packets to mark, in both directions together (default: the controller's)")
-	set.Float64Var(&options.rate, "rate", 0, "most marks per second (default: the controller's, or the cap spread over --window)")
-	set.DurationVar(&options.window, "window", 0, "how long packets are marked (default: the controller's)")
-	set.DurationVar(&options.deadline, "deadline", 0, "time after which the verdict is given, proven or not; up to 5s later if its collector fails (default: the controller's)")
-	set.BoolVar(&options.isBatch, "as-batch", false, "yield to interactive traces under overload, as every trace of a batch token does")
-	set.StringVar(&options.note, "note", "", "free text stored with the trace, such as a ticket number")
-	set.StringVar(&options.idempotencyKey, "idempotency-key", "", "repeating the command with this `key` returns the same trace")
-	set.BoolVar(&options.noWait, "no-wait", false, "return once the trace is acknowledged")
-	return options
-}
-
-// apply overrides the fields of request whose flags were given.
-func (o *submitOptions) apply(request *pb.TraceRequest) error {
-	// The API reads 0 as "use the default", which a caller who typed 0 did not ask for.
-	limits := map[string]bool{"packet-cap": o.packetCap > 0, "rate": o.rate > 0, "window": o.window > 0, "deadline": o.deadline > 0}
-	for name, isPositive := range limits {
-		if o.set.Changed(name) && !isPositive {
-			return markInvalid(fmt.Errorf("--%s is %s, expected more than 0", name, o.set.Lookup(name).Value))
-		}
-	}
-	if o.set.Changed("probe") && o.probe != request.GetProbe() {
-		request.Probe, request.Directions = o.probe, pb.Directions_directions_unspecified
-	}
-	if o.set.Changed("wait-for-loss") {
-		request.WaitForLoss = o.waitForLoss
-	}
-	var err error
-	if request.Filter, err = flowtext.OverrideFilter(request.GetFilter(), o.tcpFlags, o.packetSize); err != nil {
-		return markInvalid(err)
-	}
-	overrides := &pb.TraceRequest{
-		PacketCap: o.packetCap, MarksPerSecond: o.rate, Directions: requesttext.DirectionsByName[o.direction.value], Note: o.note, Tenant: o.tenant, Network: o.network,
-		IsBatch: o.isBatch,
-	}
-	proto.Merge(request, overrides)
-	if o.window > 0 {
-		request.Window = durationpb.New(o.window)
-	}
-	if o.deadline > 0 {
-		request.Deadline = durationpb.New(o.deadline)
-	}
-	return nil
-}
 
 const flowUsage = "the five-tuple as `text`, typed or pasted from a log; - reads standard input"
 
@@ -147,7 +73,8 @@ func (s *session) submit(request *pb.TraceRequest, earlier *pb.Trace, flowText s
 		if err != nil {
 			return fmt.Errorf("--flow: %w", err)
 		}
-		notices, err := requesttext.SetSelection(request, pasted, options.tcpFlags, options.packetSize)
+		tcpFlags, packetSize := options.getFilterTexts()
+		notices, err := requesttext.SetSelection(request, pasted, tcpFlags, packetSize)
 		if err != nil {
 			return markInvalid(err)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -30,6 +31,27 @@ type formPage struct {
 	Echo    flowEcho
 	// NeedsConfirmation says that the form was not submitted, because Echo has notices that had not been shown.
 	NeedsConfirmation bool
+}
+
+// formInput is a field with its value.
+type formInput struct {
+	requesttext.Field
+	Value string
+}
+
+// ListInputs returns the inputs of section.
+func (p *formPage) ListInputs(section requesttext.FormSection) (inputs []formInput) {
+	for _, field := range requesttext.Fields {
+		if field.Section == section {
+			inputs = append(inputs, formInput{field, p.Fields[field.Name]})
+		}
+	}
+	return inputs
+}
+
+// HasValueIn reports whether an input of section is not empty.
+func (p *formPage) HasValueIn(section requesttext.FormSection) bool {
+	return slices.ContainsFunc(p.ListInputs(section), func(input formInput) bool { return input.Value != "" })
 }
 
 func readFields(values url.Values) map[string]string {
