@@ -86,6 +86,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [bulk-api](bulk-api.md) | A stream of verdicts whose cursor is a revision and an archive position | It resumes at any controller, at least once, and stores nothing |
 | [controller-cpu](controller-cpu.md) | Pace the batches, and read locally | 2.45 to 1.06 cores, for 22 ms of acknowledgement p99. control-plane-cost and trace-log shorten the interval |
 | [control-plane-cost](control-plane-cost.md) | Batches every 30 ms, up to 1,024 waiting submissions, and reused connections | More throughput while the store is slow. `peak` misses its targets for CPU time, memory and acknowledgement p99 |
+| [old-programs](old-programs.md) | Refuse programs older than 0.3.0, and convert their data in one package | Nothing guesses a release; a minimal switch gets a link's late failure named |
 | [archive-layout](archive-layout.md) | Finished traces move to segments, indexed by their position in a log | Replaced early expiry. Nothing lost in 47 power losses |
 | [archive-index](archive-index.md) | Immutable runs with a bitmap for each filter value, instead of Pebble | List p99 at most 28 ms and incidents 0.3 s, with 20 million traces and 5,000 new ones a second |
 | [live-inventory](live-inventory.md) | An update that costs what it changes | A change feed in the head, and one writer; 1,000 updates a second on 2 cores, with a p99 above the target |

@@ -61,7 +61,7 @@ func newVerifyCommand() *cobra.Command {
 		unrecorded, err := verdict.VerifyPremises(trace.GetVerdict(), trace.GetEvidence())
 		if result.UnrecordedPremises = unrecorded; len(unrecorded) > 0 {
 			line += fmt.Sprintf(" Its evidence has version %d, which does not record the premises %s.", trace.GetEvidence().GetFormatVersion(), unrecorded)
-		} else if formatVersion := trace.GetEvidence().GetFormatVersion(); formatVersion != fact.FormatVersion {
+		} else if formatVersion := trace.GetEvidence().GetFormatVersion(); !fact.IsCurrentFormat(formatVersion) {
 			line += fmt.Sprintf(" Its evidence has version %d, so it was checked by the weaker rules of an earlier release.", formatVersion)
 		}
 		if err == nil {

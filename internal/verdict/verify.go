@@ -72,9 +72,10 @@ func describeOutcome(result *pb.Verdict) string {
 }
 
 func validateEvidence(evidence *pb.Evidence) error {
+	if err := fact.CheckFormatVersion(evidence.GetFormatVersion()); err != nil {
+		return err
+	}
 	switch {
-	case evidence.GetFormatVersion() < fact.MinFormatVersion || evidence.GetFormatVersion() > fact.FormatVersion:
-		return fmt.Errorf("format_version is %d, expected %d to %d", evidence.GetFormatVersion(), fact.MinFormatVersion, fact.FormatVersion)
 	case !fact.SampleDescribed.AppliesTo(evidence.GetFormatVersion()) && (evidence.GetWindow() != 0 || evidence.GetCloseTime() != 0 || len(evidence.GetBalances()) > 0):
 		return fmt.Errorf("format_version is %d, but it has window, close_time or balances, which that version lacks", evidence.GetFormatVersion())
 	case evidence.GetTransitBound() <= 0:

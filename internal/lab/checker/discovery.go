@@ -40,7 +40,7 @@ func (c *traceCheck) isOutsideSample(direction *pb.DirectionResult, packetID int
 func (c *traceCheck) checkDiscovery(direction *pb.DirectionResult, packetID int) error {
 	grant, packet := c.findDiscoveryGrant(packetID), c.getPacket(packetID, isReply(direction))
 	switch {
-	case grant == nil && !c.isUndeclaredDiscovery(packet):
+	case grant == nil:
 		return errors.New("its grant did not declare it")
 	case !grant.GetIsProvisional():
 		return nil
@@ -123,12 +123,6 @@ func (h *hopTruth) findLastRestart(endTime ledger.Time) (lastTime ledger.Time) {
 		}
 	}
 	return lastTime
-}
-
-// isUndeclaredDiscovery reports whether evidence of version 2, whose grants declare nothing, may leave packet out of the
-// sample: it was delivered, and marked before its path was first armed.
-func (c *traceCheck) isUndeclaredDiscovery(packet *packetTruth) bool {
-	return c.trace.Final.GetEvidence().GetFormatVersion() == 2 && packet != nil && c.isDiscovery(packet) && packet.isEverDelivered()
 }
 
 // isDiscovery reports whether a hop on the real path of packet had not been armed at any time from the trace's first

@@ -169,11 +169,6 @@ func TestCheckRejectsFalseReassurance(t *testing.T) {
 			f.addCollectorFault(5, 6)
 		}, "lost in the sample's period"},
 		{"provisional packets that nothing replaces", droppedAtB, omitLostPackets, "0 later packets were delivered"},
-		{"version 2, discovery before the first arming", delivered, func(f *fixture) { claimDiscovery(f); armLate(f); f.trace.Final.Evidence.FormatVersion = 2 }, ""},
-		{"version 2, discovery after a restart", delivered, func(f *fixture) {
-			claimDiscovery(f)
-			f.hops["c"].Rules[0].EndTime, f.trace.Final.Evidence.FormatVersion = at(markSecond+0.15), 2
-		}, "reported as a discovery packet"},
 	})
 }
 

@@ -1,5 +1,7 @@
 package fact
 
+import "fmt"
+
 // A stored verdict must stay equal to the one that its evidence gives, so the format of the evidence selects the rules.
 // No other file compares a format's version.
 const (
@@ -8,6 +10,17 @@ const (
 	// MinFormatVersion is the oldest that can be verified. It lacks some premises; see NotRecorded.
 	MinFormatVersion = 2
 )
+
+// CheckFormatVersion returns nil if evidence with formatVersion can be verified.
+func CheckFormatVersion(formatVersion uint32) error {
+	if formatVersion < MinFormatVersion || formatVersion > FormatVersion {
+		return fmt.Errorf("format_version is %d, expected %d to %d", formatVersion, MinFormatVersion, FormatVersion)
+	}
+	return nil
+}
+
+// IsCurrentFormat reports whether evidence with formatVersion is judged by the rules of new evidence.
+func IsCurrentFormat(formatVersion uint32) bool { return formatVersion == FormatVersion }
 
 // Rule is a group of premises, or of fields of a verdict, that some formats lack.
 type Rule uint8
