@@ -90,14 +90,18 @@ func (e *event) encode() *pb.Event {
 		IsAddressed: e.isAddressed,
 	}
 	if e.kind == pb.EventKind_error {
-		message.Drop = &pb.Drop{
-			Reason: e.drop.Reason, Queue: e.drop.Queue, Mtu: e.drop.MTU,
-			RuleId: sanitizeText(e.drop.RuleID), RuleGroup: sanitizeText(e.drop.RuleGroup), RuleText: sanitizeText(e.drop.RuleText),
-			IsRuleUnknown: e.drop.IsRuleUnknown, IsDefaultDeny: e.drop.IsDefaultDeny,
-			RuleName: sanitizeText(e.drop.RuleName), AllowGroups: sanitizeText(e.drop.AllowGroups), Detail: sanitizeText(e.drop.Detail),
-		}
+		message.Drop = e.drop.encode()
 	}
 	return message
+}
+
+func (d *Drop) encode() *pb.Drop {
+	return &pb.Drop{
+		Reason: d.Reason, Queue: d.Queue, Mtu: d.MTU,
+		RuleId: sanitizeText(d.RuleID), RuleGroup: sanitizeText(d.RuleGroup), RuleText: sanitizeText(d.RuleText),
+		IsRuleUnknown: d.IsRuleUnknown, IsDefaultDeny: d.IsDefaultDeny,
+		RuleName: sanitizeText(d.RuleName), AllowGroups: sanitizeText(d.AllowGroups), Detail: sanitizeText(d.Detail),
+	}
 }
 
 // sanitizeText truncates text and makes it valid UTF-8, which protobuf requires.

@@ -26,6 +26,9 @@ type fingerprintQuery struct {
 	fingerprint uint32
 	start, end  time.Duration
 	answer      *pb.FingerprintAnswer
+	// isListing and matched are the fields lists_fingerprints and matched_fingerprints.
+	isListing bool
+	matched   []uint32
 }
 
 // drainPeriod is a finished Drain: each packet that had reached the switch by start has an entry that is dated by finish.
@@ -56,12 +59,13 @@ func (f *traceFingerprints) replaceQueries(messages []*pb.FingerprintQuery) {
 // parseQuery returns nil if message is invalid.
 func parseQuery(message *pb.FingerprintQuery) *fingerprintQuery {
 	tuple, err := flow.TupleFromProto(message.GetFlow())
-	if err != nil || message.GetStart() > message.GetEnd() {
+	if err != nil || message.GetStart() > message.GetEnd() || len(message.GetMatchedFingerprints()) > MaxListedFingerprintCount {
 		return nil
 	}
 	return &fingerprintQuery{
 		id: message.GetQueryId(), tunnelEnd: tunnelEnd{peer: message.GetPeer(), sent: message.GetSent()}, tuple: tuple,
 		fingerprint: message.GetFingerprint(), start: time.Duration(message.GetStart()), end: time.Duration(message.GetEnd()),
+		isListing: message.GetListsFingerprints(), matched: message.GetMatchedFingerprints(),
 	}
 }
 
@@ -80,7 +84,7 @@ func (f *traceFingerprints) findDrainFinish(start time.Duration) time.Duration {
 	return f.drains[slices.IndexFunc(f.drains, func(drain drainPeriod) bool { return drain.start >= start })].finish
 }
 
-// ringScan is one pass over a ring, for the queries that it covers best. It runs without the agent's mutex.
+// ringScan is one pass over a ring, for the queries that it covers best, or for one with a list. It runs without the agent's mutex.
 type ringScan struct {
 	ring   *fingerprintRing
 	ruleID uint64
@@ -121,7 +125,7 @@ func (a *Agent) answerQueries(t *trace, watermark *pb.Watermark, done func()) {
 	a.schedule(0, func() {
 		a.unlock()
 		for _, scan := range scans {
-			scan.countPackets(a.config.FingerprintRings)
+			scan.run(a.config.FingerprintRings)
 		}
 		a.lock()
 		for _, scan := range scans {
@@ -154,7 +158,7 @@ func (a *Agent) planScans(t *trace, queries []*fingerprintQuery) (scans []*ringS
 			query.answer = &pb.FingerprintAnswer{QueryId: query.id}
 			continue
 		}
-		index := slices.IndexFunc(scans, func(scan *ringScan) bool { return scan.ring == best })
+		index := slices.IndexFunc(scans, func(scan *ringScan) bool { return scan.ring == best && !query.hasList() && !scan.queries[0].hasList() })
 		if index < 0 {
 			index, scans = len(scans), append(scans, &ringScan{ring: best, ruleID: best.installation.rule.ID, oldest: best.oldest, completeSince: best.getStartTime()})
 		}
@@ -177,27 +181,53 @@ func (p *missedPeriod) excludeFrom(start, end time.Duration) time.Duration {
 	return max(start, time.Duration(p.last.Load())+1)
 }
 
-// countPackets sets the result of each query. offloaded is nil if the agent keeps the ring.
-func (s *ringScan) countPackets(offloaded FingerprintRings) {
+// run sets the result of each query. offloaded is nil if the agent keeps the ring.
+func (s *ringScan) run(offloaded FingerprintRings) {
+	switch first := &s.queries[0]; {
+	case first.isListing:
+		s.listFingerprints(first, offloaded)
+	case first.hasList():
+		s.matchFingerprints(first, offloaded)
+	default:
+		s.countPackets(offloaded)
+	}
+}
+
+// readRing calls visit for the entries that the queries concern, and possibly others. It returns the time from which it omits none,
+// apart from those of ring.missed.
+func (s *ringScan) readRing(offloaded FingerprintRings, visit func(linkKey uint32, entry FingerprintEntry)) (completeSince time.Duration) {
 	start, end := s.queries[0].start, s.queries[0].lateEnd
 	var links []FingerprintLink
 	var linkKeys []uint32
-	matches := fingerprintMatches{times: map[uint64][]time.Duration{}}
 	for _, query := range s.queries {
 		start, end = min(start, query.start), max(end, query.lateEnd)
 		linkKey := computeLinkKey(query.tunnelEnd, &query.tuple)
-		matches.watch(linkKey, query.fingerprint)
 		if link := (FingerprintLink{query.peer, query.sent, query.tuple.Network, query.tuple.Source, query.tuple.Destination}); !slices.Contains(links, link) {
 			links, linkKeys = append(links, link), append(linkKeys, linkKey)
 		}
 	}
-	completeSince := s.completeSince
 	if offloaded == nil {
-		visitEntries(s.oldest, start, end, matches.add)
-	} else {
-		visit := func(linkIndex int, entry FingerprintEntry) { matches.add(linkKeys[linkIndex], entry) }
-		completeSince = max(completeSince, offloaded.ReadRing(s.ruleID, links, start, end, visit))
+		visitEntries(s.oldest, start, end, visit)
+		return s.completeSince
 	}
+	visitLink := func(linkIndex int, entry FingerprintEntry) { visit(linkKeys[linkIndex], entry) }
+	return max(s.completeSince, offloaded.ReadRing(s.ruleID, links, start, end, visitLink))
+}
+
+// setCompleteSince completes the result of query. The scan omitted no entry from completeSince on.
+func (s *ringScan) setCompleteSince(query *scannedQuery, completeSince time.Duration) {
+	if since := s.ring.missed.excludeFrom(completeSince, query.lateEnd); since <= query.end {
+		query.result.CompleteSince = new(int64(since))
+	}
+}
+
+// countPackets is run for queries about one fingerprint each.
+func (s *ringScan) countPackets(offloaded FingerprintRings) {
+	matches := fingerprintMatches{times: map[uint64][]time.Duration{}}
+	for _, query := range s.queries {
+		matches.watch(computeLinkKey(query.tunnelEnd, &query.tuple), query.fingerprint)
+	}
+	completeSince := s.readRing(offloaded, matches.add)
 	for _, times := range matches.times {
 		slices.Sort(times)
 	}
@@ -211,9 +241,7 @@ func (s *ringScan) countPackets(offloaded FingerprintRings) {
 		query.result = &pb.FingerprintAnswer{
 			QueryId: query.id, PacketCount: uint64(countUntil(query.end) - earlierCount), LateCount: uint64(countUntil(query.lateEnd) - countUntil(query.end)),
 		}
-		if since := s.ring.missed.excludeFrom(completeSince, query.lateEnd); since <= query.end {
-			query.result.CompleteSince = new(int64(since))
-		}
+		s.setCompleteSince(query, completeSince)
 	}
 }
 
@@ -232,6 +260,9 @@ func (m *fingerprintMatches) watch(linkKey, value uint32) {
 }
 
 func (m *fingerprintMatches) add(linkKey uint32, entry FingerprintEntry) {
+	if entry.IsClaimed {
+		return
+	}
 	for index := range max(entry.SegmentCount, 1) {
 		value := fingerprint.ComputeForSegment(entry.Fingerprint, index, entry.SegmentPayloadSize)
 		if m.filter[uint16(value)/64]>>(value%64)&1 == 0 {

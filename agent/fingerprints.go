@@ -60,13 +60,19 @@ type FingerprintLink struct {
 	Source, Destination netip.Addr
 }
 
-// FingerprintEntry is a packet, or a TCP buffer with segmentation offload, that had no valid mark on a tunnel.
+// FingerprintEntry is a packet, or a TCP buffer with segmentation offload, that had no 16-byte mark on a tunnel, and was not sent with
+// the compact mark.
 type FingerprintEntry struct {
 	// Time is on Config.Clock. That of an arrival does not precede it.
 	Time time.Duration
 	// The other fields are as in Packet.
 	Fingerprint                      uint32
 	SegmentCount, SegmentPayloadSize uint16
+	// ConnectionKey is the result of fingerprint.ComputeConnectionKey.
+	ConnectionKey uint16
+	// IsClaimed is set for an arrival with the compact mark for which Visit.IsCountedAsMarked is true. That mark may be false, so the
+	// sender may list the packet as unmarked. Only FingerprintAnswer.matched_count includes it.
+	IsClaimed bool
 }
 
 // FingerprintRings is what a datapath provides that keeps the ring of each FingerprintRule by itself, as one in a kernel does.
@@ -204,7 +210,18 @@ func (a *Agent) DeclareLostFingerprints(firstTime, lastTime time.Duration) {
 
 // keepFingerprints adds the segments of packet that had no valid mark at end to the rings that cover it.
 func (a *Agent) keepFingerprints(end tunnelEnd, packet *Packet, hasValidMark bool) {
-	if a.rings.isEmpty() || a.config.FingerprintRings != nil || (hasValidMark && packet.SegmentCount <= 1) {
+	if !hasValidMark || packet.SegmentCount > 1 {
+		a.addToRings(end, packet, hasValidMark, false)
+	}
+}
+
+// keepClaimedArrival adds packet with FingerprintEntry.IsClaimed.
+func (a *Agent) keepClaimedArrival(peer string, packet *Packet) {
+	a.addToRings(tunnelEnd{peer: peer}, packet, false, true)
+}
+
+func (a *Agent) addToRings(end tunnelEnd, packet *Packet, omitsLastSegment, isClaimed bool) {
+	if a.rings.isEmpty() || a.config.FingerprintRings != nil {
 		return
 	}
 	rings := a.rings.findRings(&packet.Flow)
@@ -213,11 +230,12 @@ func (a *Agent) keepFingerprints(end tunnelEnd, packet *Packet, hasValidMark boo
 	}
 	entry := FingerprintEntry{
 		Time: packet.Time, Fingerprint: packet.getFingerprint(), SegmentCount: cmp.Or(packet.SegmentCount, 1), SegmentPayloadSize: packet.SegmentPayloadSize,
+		ConnectionKey: fingerprint.ComputeConnectionKey(&packet.Flow), IsClaimed: isClaimed,
 	}
 	if entry.Time == 0 {
 		entry.Time = a.now()
 	}
-	if hasValidMark {
+	if omitsLastSegment {
 		entry.SegmentCount--
 	}
 	linkKey := computeLinkKey(end, &packet.Flow)

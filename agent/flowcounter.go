@@ -49,6 +49,9 @@ func locatePacketFlow(packet *Packet) flowKey {
 type flowCounter struct {
 	position   slotReference[flowCounter]
 	traceCount int
+	// locator is that of the counter's tuple.
+	locator  flowKey
+	discards discardCounts
 }
 
 // counterUse is the use of one flow counter by one trace.
@@ -63,6 +66,9 @@ type counterUse struct {
 	probeCount uint64
 	// sequence and flowIndex are those of the first stored record that has a value.
 	sequence, flowIndex uint32
+	// initialDiscardCounts has the values of the discard counts of counter at that record, and initialQueueDropCount that of an offload.
+	initialDiscardCounts  []uint64
+	initialQueueDropCount uint32
 }
 
 // flowCount is the result of counting a packet. The zero value is that of a packet that cannot be counted.
@@ -144,8 +150,10 @@ func (a *Agent) useFlowCounter(t *trace, counted flowCount, peer string, packet 
 	if useIndex < 0 {
 		useIndex = len(t.counterUses)
 		t.counterUses = append(t.counterUses, counterUse{name: name, counter: counted.counter, offloadID: offloadID, sequence: t.log.nextSequence, flowIndex: uint32(flowIndex)})
+		t.counterUses[useIndex].initialQueueDropCount = packet.FlowCounter.QueueDropCount
 		if !isOffloaded {
 			counted.counter.traceCount++
+			t.counterUses[useIndex].initialDiscardCounts = counted.counter.discards.listValues()
 		}
 	}
 	use := &t.counterUses[useIndex]
@@ -175,8 +183,8 @@ func (a *Agent) ensureFlowCounter(counted *flowCount, packet *Packet, mayCreate 
 	if !mayCreate || a.flowCounters.entryCount >= a.config.MaxFlowCounterCount {
 		return false
 	}
-	locator, created := locatePacketFlow(packet), &flowCounter{}
-	created.position = a.flowCounters.add(locator, counted.point.computeKey(locator), created)
+	created := &flowCounter{locator: locatePacketFlow(packet)}
+	created.position = a.flowCounters.add(created.locator, counted.point.computeKey(created.locator), created)
 	a.countFlow(counted, packet, packetCount)
 	return true
 }
@@ -211,8 +219,9 @@ func (a *Agent) readFlowCounters(t *trace, watermark *pb.Watermark) {
 	for index, reading := range watermark.GetFlowReadings() {
 		if use := t.counterUses[index]; use.counter != nil {
 			reading.PacketCount = use.counter.position.getSlot().getPacketCount() + use.probeCount
+			reading.Discards = use.counter.discards.describe(use.initialDiscardCounts)
 		} else if count, found := a.config.Offload.ReadFlowCounter(use.offloadID); found {
-			reading.PacketCount = count + use.probeCount
+			reading.PacketCount, reading.Discards = count+use.probeCount, a.describeQueueDrops(&use)
 		}
 	}
 	watermark.FlowReadings = slices.DeleteFunc(watermark.FlowReadings, func(reading *pb.FlowReading) bool { return reading.GetPacketCount() == 0 })

@@ -111,6 +111,18 @@ func (l *tableLevel[Entry]) mayContain(locator flowKey, filterBits uint64) bool 
 	return filterBits&^l.filter[l.getFilterIndex(locator)].Load() == 0
 }
 
+// listEntries yields the entries that the search for locator passes. They include all with that locator.
+func (l *tableLevel[Entry]) listEntries(locator flowKey) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for index, remainingCount := l.getFirstIndex(locator), len(l.slots); remainingCount > 0; index, remainingCount = l.getNextIndex(index), remainingCount-1 {
+			slot := &l.slots[index]
+			if entry := slot.entry.Load(); entry != nil && !yield(entry) || slot.state.Load()&overflowFlag == 0 {
+				return
+			}
+		}
+	}
+}
+
 // listSlots yields each slot of the search for locator that has key.
 func (l *tableLevel[Entry]) listSlots(locator, key flowKey) iter.Seq[*flowSlot[Entry]] {
 	return func(yield func(*flowSlot[Entry]) bool) {

@@ -141,6 +141,7 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 	}
 	if visit.IsCountedAsMarked() {
 		a.keepFingerprints(tunnelEnd{peer: peer}, packet, true)
+		a.keepClaimedArrival(peer, packet)
 		return visit
 	}
 	a.countRequested(tunnelEnd{peer: peer}, packet, false)
@@ -266,6 +267,9 @@ func (a *Agent) Discard(visit Visit, drop *Drop, packet *Packet) {
 func (a *Agent) DiscardAtPort(visit Visit, portName string, drop *Drop, packet *Packet) {
 	if !a.discardCounters.isEmpty() && packet.FragmentOffset == 0 {
 		a.countDiscard(packet)
+	}
+	if !a.flowCounters.isEmpty() && packet.FragmentOffset == 0 && visit.fields&probeField == 0 {
+		a.countFlowDiscard(portName, drop, packet)
 	}
 	if visit.IsLogged() {
 		a.logEvent(visit, event{kind: pb.EventKind_error, peer: portName, drop: *drop}, flowCount{}, packet)

@@ -32,6 +32,13 @@ type RequestTracker interface {
 	HasUnrequestedPackets(ruleID uint64) bool
 }
 
+// QueueDropCounter is part of an Offload that counts the packets which a full queue drops just before a counter of leaves. Without
+// it, a hop is not named for a loss that meets no mark.
+type QueueDropCounter interface {
+	// ReadQueueDrops returns the low bits of that count for the counter with that FlowCounter.ID, and the kind of the queue.
+	ReadQueueDrops(id uint64) (count uint32, queue pb.Queue, found bool)
+}
+
 func (a *Agent) tracksRequests() bool {
 	_, isTracker := a.config.Offload.(RequestTracker)
 	return isTracker
@@ -44,6 +51,8 @@ type FlowCounter struct {
 	ID uint64
 	// Count includes the packet, unless that is a probe. A counter counts no packet with a valid mark of a probe.
 	Count uint64
+	// QueueDropCount is the result of QueueDropCounter.ReadQueueDrops at that time.
+	QueueDropCount uint32
 }
 
 // Offer lets the datapath mark one packet. From StartTime on it passes over SkipCount matching packets, but over none

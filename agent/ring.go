@@ -17,11 +17,13 @@ const (
 	ringEntryBytes    = int(unsafe.Sizeof(ringEntry{}))
 )
 
-// ringEntry is a FingerprintEntry with the key of its link. The time has two halves so that the entry needs no padding.
+// ringEntry is a FingerprintEntry with the key of its link. The time has two halves so that the entry is aligned to 4 bytes.
 type ringEntry struct {
 	// segments is SegmentCount<<16 | SegmentPayloadSize. It is written last, and is 0 until then.
 	segments                                atomic.Uint32
 	fingerprint, linkKey, timeLow, timeHigh uint32
+	connectionKey                           uint16
+	isClaimed                               bool
 }
 
 func (e *ringEntry) getTime() time.Duration {
@@ -89,6 +91,7 @@ func (r *fingerprintRing) append(linkKey uint32, entry *FingerprintEntry) bool {
 		if index := block.takenCount.Add(1) - 1; index < int64(len(block.entries)) {
 			target := &block.entries[index]
 			target.fingerprint, target.linkKey, target.timeLow, target.timeHigh = entry.Fingerprint, linkKey, uint32(entry.Time), uint32(entry.Time>>32)
+			target.connectionKey, target.isClaimed = entry.ConnectionKey, entry.IsClaimed
 			target.segments.Store(uint32(entry.SegmentCount)<<16 | uint32(entry.SegmentPayloadSize))
 			return true
 		}
@@ -185,7 +188,7 @@ func visitEntries(first *ringBlock, start, end time.Duration, visit func(linkKey
 		for index := range entries {
 			entry := &entries[index]
 			if segments := entry.segments.Load(); segments != 0 && start <= entry.getTime() && entry.getTime() <= end {
-				visit(entry.linkKey, FingerprintEntry{entry.getTime(), entry.fingerprint, uint16(segments >> 16), uint16(segments)})
+				visit(entry.linkKey, FingerprintEntry{entry.getTime(), entry.fingerprint, uint16(segments >> 16), uint16(segments), entry.connectionKey, entry.isClaimed})
 			}
 		}
 	}

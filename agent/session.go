@@ -293,7 +293,7 @@ func (s *Session) takeLogSlices(maxCount int) []logSlice {
 			continue
 		}
 		if taken := next.takeLogSlice(remainingCount); taken.endSequence > taken.firstSequence || taken.watermark != nil {
-			remainingCount -= min(remainingCount, taken.records.getCount()+uint32(len(taken.watermark.GetFingerprintAnswers())))
+			remainingCount -= min(remainingCount, taken.records.getCount()+countAnswerValues(taken.watermark))
 			logSlices = append(logSlices, taken)
 		}
 	}

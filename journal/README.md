@@ -34,6 +34,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [watermark](watermark.md) | Read the time, drain every queue, then read the record count | Silence proves something only after a watermark. Evidence groups the packets that have the same records |
 | [facts-and-proofs](facts-and-proofs.md) | Each claim is a list of premises over facts with intervals | Replaced four passes of special cases. 40,012 verdicts of 0.1.0 still verify |
 | [counts-in-verdicts](counts-in-verdicts.md) | Counts withhold a verdict, and never name a site | Tells lost packets from stripped marks. surplus replaces its rules for links and for packets after the last mark |
+| [rare-loss](rare-loss.md) | Prove the loss of unmarked packets by a list of fingerprints, or by a hop's count of its discards | Names a link or a hop at 0.01% of a flow |
 | [surplus](surplus.md) | Compare only unmarked packets, of which a stripped mark adds one and a lost mark none | Of 29 links that 10 million traces named for stripped marks, 3 are left. The conclusive share fell from 89.4 to 88.4% |
 | [silent-links](silent-links.md) | Blame a silent link only for packets that a live counter covers | Removed false blame of links that strip marks. Its limit on partial stripping is replaced by counts-in-verdicts |
 | [starved-hosts](starved-hosts.md) | Reproduce false blame with links that exceed the transit bound, and wait for late packets | Starvation alone caused none. Also found shared marks in Open vSwitch |

@@ -154,13 +154,14 @@ def has_leading_site(verdict: Json) -> bool:
     Unverified marks on a link with a proven loss are no group of their own.
     """
     directions = verdict.get("directions", [])
-    lost_count = sum(site["packet_count"] for direction in directions for site in direction.get("loss_sites", []))
+    sites = [site for direction in directions for site in direction.get("loss_sites", [])]
+    lost_count = sum(site.get("packet_count", 0) for site in sites)
     unproven_counts = [cause.get("packet_count", 0) for direction in directions for cause in direction.get("uncertainties", [])
                        if "last_seen_switch_id" in cause and not any(
                            (cause.get("reason"), site["kind"], site["switch_id"], site.get("previous_switch_id"))
                            == ("mark_unverified", "before_hop", cause.get("switch_id"), cause["last_seen_switch_id"])
                            for site in direction.get("loss_sites", []))]
-    return bool(lost_count and 10 * lost_count >= max(unproven_counts, default=0))
+    return bool(sites and 10 * lost_count >= max(unproven_counts, default=0))
 
 
 def check_inconclusive_reasons(history: History) -> Results:

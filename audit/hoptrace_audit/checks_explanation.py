@@ -15,8 +15,8 @@ def check_outcomes(history: History) -> Results:
         verdict = trace["verdict"]
         directions = verdict.get("directions", [])
         sites = [site for direction in directions for site in direction.get("loss_sites", [])]
-        largest_count = max((site["packet_count"] for site in sites), default=0)
-        outcomes = {"denied" if site["drop"]["reason"] == "acl_deny" else "dropped" for site in sites if site["packet_count"] == largest_count}
+        largest_count = max((site.get("packet_count", 0) for site in sites), default=0)
+        outcomes = {"denied" if site["drop"]["reason"] == "acl_deny" else "dropped" for site in sites if site.get("packet_count", 0) == largest_count}
         is_wrong = has_leading_site(verdict) and verdict["outcome"] not in outcomes
         yield f"{trace['id']} is {verdict['outcome']}, and its largest site is {outcomes}" if is_wrong else None
 

@@ -72,7 +72,7 @@ def check_list_completeness(history: History) -> Results:
 def count_lost_packets(sites: Iterable[Json]) -> collections.Counter[tuple[str, str]]:
     counts: collections.Counter[tuple[str, str]] = collections.Counter()
     for site in sites:
-        counts[site["kind"], site["switch_id"]] += site.get("packet_count", 0)
+        counts[site["kind"], site["switch_id"]] += site.get("packet_count", 0) + site.get("unmarked_packet_count", 0)
     return +counts
 
 

@@ -2,7 +2,7 @@
 
 from .checks_api import expand_ranges
 from .checks_time import list_verdict_times
-from .checks_verdict import compute_offset_bounds, decode_bitmap, list_named_sites, list_packet_ids, list_steps
+from .checks_verdict import compute_offset_bounds, decode_bitmap, list_marked_sites, list_packet_ids, list_steps
 from .history import AGENT_RESTART_FAULTS, CONNECTION_FAULTS, History, Results, parse_duration
 from .network import list_path_switches
 from .record import Json
@@ -187,7 +187,7 @@ def has_zero_counter(evidence: Json, steps: list[Json], site: Json) -> bool:
 
 def check_link_counters(history: History) -> Results:
     """A packet is lost on a link that no marked packet crossed only if the receiver's counter covers it."""
-    for trace, _, site in list_named_sites(history):
+    for trace, _, site in list_marked_sites(history):
         if site["kind"] != "before_hop" or "evidence" not in trace:
             continue
         evidence, lost_ids = trace["evidence"], decode_bitmap(site["packet_ids"])

@@ -78,6 +78,11 @@ def list_named_sites(history: History) -> Iterator[tuple[Json, Json, Json]]:
                 yield trace, direction, site
 
 
+def list_marked_sites(history: History) -> Iterator[tuple[Json, Json, Json]]:
+    """Yields the named sites that have lost marked packets."""
+    return (named for named in list_named_sites(history) if "unmarked_packet_count" not in named[2])
+
+
 def check_named_sites(history: History) -> Results:
     """Every named site is an injected fault of its direction, with its reason and rule."""
     for trace, direction, site in list_named_sites(history):
@@ -88,7 +93,7 @@ def check_named_sites(history: History) -> Results:
 
 def check_site_packets(history: History) -> Results:
     """In the capture, each lost packet was sent to the hop that a site names, and that hop never sent it on."""
-    for trace, _, site in list_named_sites(history):
+    for trace, _, site in list_marked_sites(history):
         lost_ids, datagrams = decode_bitmap(site["packet_ids"]), history.marks.get(trace["tag"], [])
         sent_to = {packet_id for _, packet_id, _, _, destination, _ in datagrams if destination == site["switch_id"]}
         sent_from = {packet_id for _, packet_id, _, source, _, _ in datagrams if source == site["switch_id"]}
@@ -165,7 +170,7 @@ def find_missing_proof(evidence: Json, trail: Json, site: Json) -> str | None:
 
 def check_site_evidence(history: History) -> Results:
     """For each lost packet, the evidence has the confirmed arming, the previous hop's leave and the watermark."""
-    for trace, _, site in list_named_sites(history):
+    for trace, _, site in list_marked_sites(history):
         evidence, lost_ids = trace.get("evidence", {}), decode_bitmap(site["packet_ids"])
         trails = [trail for trail in evidence.get("trails", []) if decode_bitmap(trail["packet_ids"]) & lost_ids]
         missing = {proof for trail in trails if (proof := find_missing_proof(evidence, trail, site))}

@@ -55,6 +55,6 @@ def exercise_tenant_limits(record: RecordWriter, deployment: Deployment, admin: 
         record_expectation(record, f"other tenants in the list {query}", sorted({trace["tenant"] for trace in traces} - {own_trace["tenant"]}), [])
     own_incidents = json.loads(call(token, "ListIncidents", {"limit": 1000})[1]).get("incidents", [])
     record_expectation(record, "the packets in a tenant's incidents", sum(incident.get("site", {}).get("packet_count", 0) for incident in own_incidents),
-                       sum(site["packet_count"] for trace in own_traces for site in list_sites(trace)))
+                       sum(site.get("packet_count", 0) + site.get("unmarked_packet_count", 0) for trace in own_traces for site in list_sites(trace)))
     time.sleep(TOKEN_VALIDITY)
     record_expectation(record, "a token after its expiry", call(expiring_token, "GetStatus", {})[0], 401)

@@ -118,7 +118,11 @@ func TestPrefixDoesNotRevealAnotherTenant(t *testing.T) {
 		Finished: true, Verdict: &pb.Verdict{Outcome: pb.Outcome_inconclusive},
 		Evidence: &pb.Evidence{FormatVersion: 1, Destinations: []*pb.Destination{{Addresses: []string{"10.0.2.9"}, Ports: []string{"vm-3/ens3"}}}},
 	}
-	for secret, update := range map[string]*pb.TraceUpdate{"rule-17": withRule, "vm-3": withoutPackets} {
+	withDiscards := &pb.TraceUpdate{
+		Finished: true, Verdict: &pb.Verdict{Outcome: pb.Outcome_inconclusive, Directions: []*pb.DirectionResult{{Direction: pb.Direction_forward, MarkedCount: 1}}},
+		Evidence: &pb.Evidence{FormatVersion: 1, UnmarkedLosses: []*pb.UnmarkedLoss{{Drop: &pb.Drop{Reason: pb.DropReason_acl_deny, RuleId: "rule-18"}}}},
+	}
+	for secret, update := range map[string]*pb.TraceUpdate{"rule-17": withRule, "vm-3": withoutPackets, "rule-18": withDiscards} {
 		server, request := startWithInventory(t, controller.Config{}), newRequest("vm-1", "10.0.1.5", "203.0.113.8/31")
 		limited := server.withCaller("support", "tenant-1")
 		trace, err := limited.createTrace(t.Context(), request, "key")

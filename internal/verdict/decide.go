@@ -132,6 +132,7 @@ func buildDirection(analysis *proof.Analysis, sample *proof.Sample) *pb.Directio
 		addPacketGroup(result, &pb.PacketGroup{Fate: group.State, NodeIndexes: nodeIndexes, CauseIndex: uint32(causeIndex), MayBeUnused: isUnusedDiscovery(analysis, group)}, group.PacketIDs)
 	}
 	decideOutcome(analysis, result, sample)
+	nameUnmarkedSites(analysis, result, sample)
 	if analysis.Applies(fact.QualifiedResults) {
 		describeCapabilities(result, sample)
 	}
@@ -190,18 +191,23 @@ func newLossSite(site proof.Site) *pb.LossSite {
 	return &pb.LossSite{Kind: site.Kind, SwitchId: site.SwitchID, PreviousSwitchId: site.PreviousSwitchID, Drop: site.Drop}
 }
 
-func addLossSite(analysis *proof.Analysis, result *pb.DirectionResult, group *proof.Group) *pb.LossSite {
-	site := newLossSite(group.Site)
+func findOrAddSite(result *pb.DirectionResult, proven proof.Site) *pb.LossSite {
+	site := newLossSite(proven)
 	if index := slices.IndexFunc(result.LossSites, func(other *pb.LossSite) bool { return isSameSite(other, site) }); index >= 0 {
 		site = result.LossSites[index]
 	} else {
 		result.LossSites = append(result.LossSites, site)
 	}
-	if site.PreviousSwitchId != group.Site.PreviousSwitchID {
+	if site.PreviousSwitchId != proven.PreviousSwitchID {
 		site.PreviousSwitchId = ""
 	}
+	return site
+}
+
+func addLossSite(analysis *proof.Analysis, result *pb.DirectionResult, group *proof.Group) *pb.LossSite {
+	site := findOrAddSite(result, group.Site)
 	if group.IsOnLink() && analysis.Applies(fact.DetailedResults) {
-		site.ArrivalTimeout = durationpb.New(time.Duration(analysis.Evidence.GetTransitBound()) + proof.LateArrivalMargin)
+		site.ArrivalTimeout = getArrivalTimeout(analysis)
 	}
 	if site.RefusedPacket == nil {
 		site.RefusedPacket = findRefusedPacket(analysis, group)
@@ -209,16 +215,16 @@ func addLossSite(analysis *proof.Analysis, result *pb.DirectionResult, group *pr
 	site.PacketCount += uint32(group.Count)
 	site.PacketIds = packetset.Set(site.PacketIds).Union(group.PacketIDs)
 	site.Sizes = extendSizes(site.Sizes, group.Steps[0])
-	site.ReceiverNicDropped = site.ReceiverNicDropped || (group.IsOnLink() && hasReceiverNICDropped(analysis, group))
+	sent := fact.Interval{Start: analysis.GetInterval(group.Steps[0]).Start, End: analysis.GetInterval(group.Steps[len(group.Steps)-1]).End}
+	site.ReceiverNicDropped = site.ReceiverNicDropped || (group.IsOnLink() && hasNICDropped(analysis, group.Site.SwitchID, sent))
 	return site
 }
 
-// hasReceiverNICDropped reports whether the NIC of the switch that group never reached discarded packets between their
-// marking and the latest time at which they could arrive.
-func hasReceiverNICDropped(analysis *proof.Analysis, group *proof.Group) bool {
-	markTime := analysis.GetInterval(group.Steps[0]).Start
-	reportTime := analysis.GetInterval(group.Steps[len(group.Steps)-1]).End.Add(analysis.Evidence.GetTransitBound() + maxDiscardReportDelay)
-	return slices.ContainsFunc(analysis.GetHop(group.Site.SwitchID).Epochs, func(receiving *fact.Epoch) bool {
+// hasNICDropped reports whether the NIC of receiverID discarded packets between the start of sent and the latest time at which a
+// packet from its end could arrive.
+func hasNICDropped(analysis *proof.Analysis, receiverID string, sent fact.Interval) bool {
+	markTime, reportTime := sent.Start, sent.End.Add(analysis.Evidence.GetTransitBound()+maxDiscardReportDelay)
+	return slices.ContainsFunc(analysis.GetHop(receiverID).Epochs, func(receiving *fact.Epoch) bool {
 		watermark := receiving.GetWatermark()
 		periods := watermark.GetReceiveDropPeriods()
 		if len(periods) == 0 && watermark.GetReceiveDropCount() > 0 {

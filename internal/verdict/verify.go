@@ -65,7 +65,7 @@ func describeOutcome(result *pb.Verdict) string {
 	}
 	for _, direction := range result.GetDirections() {
 		for _, site := range direction.GetLossSites() {
-			text += fmt.Sprintf(" [%d packets %s %q, %s]", site.GetPacketCount(), site.GetKind(), site.GetSwitchId(), site.GetDrop().GetReason())
+			text += fmt.Sprintf(" [%d packets %s %q, %s]", site.GetPacketCount()+site.GetUnmarkedPacketCount(), site.GetKind(), site.GetSwitchId(), site.GetDrop().GetReason())
 		}
 	}
 	return text
@@ -105,6 +105,11 @@ func validateEvidence(evidence *pb.Evidence) error {
 	for index, balance := range evidence.GetBalances() {
 		if int(max(balance.GetFromEpochIndex(), balance.GetToEpochIndex())) >= len(evidence.GetEpochs()) {
 			return fmt.Errorf("balance %d names an epoch that the evidence does not have", index)
+		}
+	}
+	for index, loss := range evidence.GetUnmarkedLosses() {
+		if int(loss.GetBalanceIndex()) >= len(evidence.GetBalances()) {
+			return fmt.Errorf("unmarked loss %d has balance_index %d, expected less than %d", index, loss.GetBalanceIndex(), len(evidence.GetBalances()))
 		}
 	}
 	for index, period := range evidence.GetMarkPeriods() {

@@ -51,7 +51,7 @@ func (t *Tracer) sealEvidence(summary *pb.Evidence) (*pb.Evidence, []*pb.StoredR
 		sealed.Trails = nil
 	}
 	keepLoggedDrops(sealed)
-	sealed.Balances, sealed.MarkPeriods = nil, nil
+	sealed.Balances, sealed.MarkPeriods, sealed.UnmarkedLosses = nil, nil, nil
 	if t.state.GetRequestedEnd() == pb.EndCause_end_cause_unspecified {
 		sealed.EndCause = pb.EndCause_write_refused
 	}

@@ -18,6 +18,9 @@ func (r *redactor) ownsRecords() bool {
 	for _, late := range r.trace.GetLateRecords() {
 		events, flows = append(events, late.GetBatch().GetEvents()...), append(flows, late.GetBatch().GetFlows()...)
 	}
+	for _, loss := range evidence.GetUnmarkedLosses() {
+		events = append(events, &pb.Event{Kind: pb.EventKind_error, Drop: loss.GetDrop()})
+	}
 	r.addRecordedAddresses(evidence)
 	return !slices.ContainsFunc(events, func(event *pb.Event) bool { return !r.ownsEvent(event) }) &&
 		!slices.ContainsFunc(flows, func(seen *pb.NetworkFlow) bool { return !r.ownsFlow(seen.GetFlow()) }) &&

@@ -8,6 +8,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/hooks"
 	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // compactCounterLifetime is how long a flow counter is kept after its last use for compact marks, whose traces are unknown.
@@ -79,6 +80,18 @@ func (d *datapath) ReadFlowCounter(id uint64) (count uint64, found bool) {
 		return reading.DueCount, found && d.hasSentAllLocked(entry, id, d.clock.Now())
 	}
 	return reading.Count, found && hasReached(reading, entry.dueCount)
+}
+
+// ReadQueueDrops implements agent.QueueDropCounter.
+func (d *datapath) ReadQueueDrops(id uint64) (count uint32, queue pb.Queue, found bool) {
+	d.counters.mutex.Lock()
+	defer d.counters.mutex.Unlock()
+	entry := d.counters.entries[id]
+	if entry == nil || entry.point.IsLeaving == 0 {
+		return 0, pb.Queue_queue_unspecified, false
+	}
+	reading, found := d.hooks.ReadFlowCounter(&entry.point, id)
+	return reading.QueueDropCount, d.view.Load().interfaces[entry.point.PortIndex].getQueue(), found
 }
 
 // listAwaitedCounts returns, for each of tags, the counts that the packets now in a qdisc will give to the counters of that

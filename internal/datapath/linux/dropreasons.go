@@ -36,7 +36,7 @@ var dropReasons = func() map[string]pb.DropReason {
 		pb.DropReason_malformed:           {"IP_INHDR", "PKT_TOO_SMALL", "HDR_TRUNC", "IPV6_BAD_EXTHDR"},
 		pb.DropReason_tunnel_error:        {"TUNNEL_TXINFO", "IP_TUNNEL_ECN", "VXLAN_INVALID_HDR", "VXLAN_VNI_NOT_FOUND"},
 		pb.DropReason_port_down:           {"DEV_READY"},
-		pb.DropReason_queue_full:          {"QDISC_DROP", "QDISC_BURST_DROP", "QDISC_OVERLIMIT", "QDISC_CONGESTED", "CAKE_FLOOD", "DUALPI2_STEP_DROP", "FQ_BAND_LIMIT", "FQ_FLOW_LIMIT", "FULL_RING", backlogReason},
+		pb.DropReason_queue_full:          append([]string{backlogReason}, hooks.QueueReasonNames...),
 		pb.DropReason_netfilter:           {netfilterReason},
 		pb.DropReason_connection_tracking: {"OPENVSWITCH_10"},
 		pb.DropReason_bad_checksum:        {"IP_CSUM", "UDP_CSUM", "SKB_CSUM"},

@@ -109,7 +109,8 @@ func isFragment(packet *agent.Packet) bool {
 func (v *hostView) describePoint(event *hooks.Event) (packet agent.Packet, peer string, link pb.Link, found bool) {
 	packet = agent.Packet{
 		Flow: event.Get(event.Network), HasCompactMark: event.HasCompactMark != 0, FragmentOffset: event.FragmentOffset,
-		FragmentLength: event.FragmentLength, Time: time.Duration(event.Time), FlowCounter: agent.FlowCounter{ID: event.CounterID, Count: event.Count},
+		FragmentLength: event.FragmentLength, Time: time.Duration(event.Time),
+		FlowCounter:    agent.FlowCounter{ID: event.CounterID, Count: event.Count, QueueDropCount: event.QueueDropCount},
 		EchoIdentifier: event.EchoIdentifier, Fingerprint: event.Fingerprint,
 	}
 	if packet.Size, packet.TCPFlags = event.DescribeMarkedSegment(); event.Link != 0 {
@@ -165,13 +166,13 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 	case event.Kind == hooks.Marked:
 		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, logged: d.tracer.ArriveMarked(carried, &packet)})
 	case event.Kind == hooks.Arrived && isForeign:
-		d.hooks.RemoveFingerprint(event)
+		d.hooks.ClaimFingerprint(event)
 		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, isForeign: true})
 	case event.Kind == hooks.Arrived:
 		packet.IsAddressed = d.isAddressed(view, event)
 		logged := d.tracer.ArriveFromTunnel(peer, link, encodedMark, &packet)
 		if logged.IsCountedAsMarked() {
-			d.hooks.RemoveFingerprint(event)
+			d.hooks.ClaimFingerprint(event)
 		}
 		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, logged: logged, hasUnknownSource: view.peers[event.Peer.Get()] == ""})
 	case event.Kind == hooks.Decapsulated || isForeign:

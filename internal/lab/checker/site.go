@@ -21,12 +21,15 @@ func formatSite(site *pb.LossSite) string {
 // checkSite checks that site lost each packet that it lists, and that the evidence for it had left the switches
 // before the verdict was readable.
 func (c *traceCheck) checkSite(site *pb.LossSite, reply bool) error {
+	if site.GetReceiverNicDropped() && c.index.GetSwitch(site.GetSwitchId()).ReceiveDropCount == 0 {
+		return errors.New("receiver_nic_dropped is set, but that NIC discarded nothing")
+	}
+	if site.GetUnmarkedPacketCount() > 0 {
+		return c.checkUnmarkedSite(site, reply)
+	}
 	packetIDs := packetset.Set(site.GetPacketIds())
 	if count := packetIDs.Count(); count == 0 || count != int(site.GetPacketCount()) {
 		return fmt.Errorf("packet_count is %d and packet_ids has %d packets", site.GetPacketCount(), count)
-	}
-	if site.GetReceiverNicDropped() && c.index.GetSwitch(site.GetSwitchId()).ReceiveDropCount == 0 {
-		return errors.New("receiver_nic_dropped is set, but that NIC discarded nothing")
 	}
 	return c.checkEachPacket(packetIDs, func(packetID int) error {
 		packet := c.getPacket(packetID, reply)

@@ -140,6 +140,7 @@ func (b *Builder) AddCount(point vswitch.FlowPoint, period, packetCount uint32) 
 		}
 		counts = &ledger.FlowCounts{PeriodLength: vswitch.CountPeriod, FlowPoint: ledger.FlowPoint{
 			FlowID: point.FlowID, SwitchID: point.Switch, Action: countedActions[point.Kind], Peer: point.Peer, IsFiltered: point.IsFiltered,
+			Reason: point.Reason,
 		}}
 		b.flowsByPoint[point], b.flows = counts, append(b.flows, counts)
 	}

@@ -121,6 +121,7 @@ func (c *codec) codePoint(point *vswitch.FlowPoint) {
 	codeNumber(c, &point.FlowID)
 	codeText(c, &point.Kind)
 	codeNumber(c, &filteredCount)
+	codeNumber(c, &point.Reason)
 	point.IsFiltered = filteredCount != 0
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // FlowLedger is the counts of one direction of a trace's flows. A Span in its methods selects the packets that entered
@@ -41,6 +42,13 @@ func (l FlowLedger) CountReceived(span Span, switchID string) int {
 func (l FlowLedger) CountLostAtHop(span Span, switchID string) int {
 	vanishedCount := l.CountReceived(span, switchID) - l.Sum(span, ledger.Sent, switchID, "") - l.Sum(span, ledger.Delivered, switchID, "")
 	return max(l.Sum(span, ledger.Dropped, switchID, ""), vanishedCount)
+}
+
+// CountDiscards returns the copies that switchID discarded with the logged reason.
+func (l FlowLedger) CountDiscards(span Span, switchID string, reason pb.DropReason) int {
+	return slices.DeleteFunc(slices.Clone(l), func(counts *ledger.FlowCounts) bool {
+		return counts.Reason != reason || reason == pb.DropReason_drop_reason_unspecified
+	}).Sum(span, ledger.Dropped, switchID, "")
 }
 
 // CountLostOnLink returns the copies that senderID sent and receiverID did not take. An empty ID matches any.

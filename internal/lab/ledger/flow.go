@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // FlowPoint is a position at which all packets of a flow are counted, marked or not. Probes are not counted, and a
@@ -19,6 +20,8 @@ type FlowPoint struct {
 	Peer string `json:"peer,omitempty"`
 	// IsFiltered is set for the packets that the filter of the flow's traces excludes.
 	IsFiltered bool `json:"is_filtered,omitempty"`
+	// Reason is set with Dropped if the switch logged one.
+	Reason pb.DropReason `json:"reason,omitempty"`
 }
 
 // FlowCounts counts packets by the period in which they entered their first switch, whenever they reached the point.

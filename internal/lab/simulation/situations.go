@@ -23,6 +23,7 @@ const lateArrivalMargin = 4 * time.Second
 var situations = map[string]func(g *generator, f *Flow, trace *Trace){
 	"burst_loss":        (*generator).addBurstLoss,
 	"rare_loss":         (*generator).addRareLoss,
+	"unmarked_loss":     (*generator).addUnmarkedLoss,
 	"competing_traces":  (*generator).addCompetingTraces,
 	"slow_reply_arming": (*generator).addSlowReplyArming,
 	"first_hop_stall":   (*generator).addFirstHopStall,

@@ -30,6 +30,8 @@ type FlowPoint struct {
 	// Peer is the other end of the link with EventArrived and EventSent.
 	Peer       string `json:"peer,omitempty"`
 	IsFiltered bool   `json:"is_filtered,omitempty"`
+	// Reason is set with EventLost if the switch reports one to its agent.
+	Reason pb.DropReason `json:"reason,omitempty"`
 }
 
 // EventKind is what happened to a packet.

@@ -32,10 +32,13 @@ type ringEntry struct {
 	agent.FingerprintEntry
 }
 
-func (r *offloadedRing) add(peer string, isSent bool, packet *agent.Packet, now time.Duration) {
+func (r *offloadedRing) add(peer string, isSent, isClaimed bool, packet *agent.Packet, now time.Duration) {
 	added := ringEntry{
-		link:             agent.FingerprintLink{Peer: peer, Sent: isSent, Network: packet.Flow.Network, Source: packet.Flow.Source, Destination: packet.Flow.Destination},
-		FingerprintEntry: agent.FingerprintEntry{Time: now, Fingerprint: packet.Fingerprinter.ComputeFingerprint(), SegmentCount: 1},
+		link: agent.FingerprintLink{Peer: peer, Sent: isSent, Network: packet.Flow.Network, Source: packet.Flow.Source, Destination: packet.Flow.Destination},
+		FingerprintEntry: agent.FingerprintEntry{
+			Time: now, Fingerprint: packet.Fingerprinter.ComputeFingerprint(), SegmentCount: 1,
+			ConnectionKey: fingerprint.ComputeConnectionKey(&packet.Flow), IsClaimed: isClaimed,
+		},
 	}
 	if len(r.entries) > 0 && packet.Flow.Protocol == flow.TCP && r.entries[len(r.entries)-1].mergeSegment(&added, packet.Size) {
 		return
@@ -53,7 +56,8 @@ func (e *ringEntry) mergeSegment(next *ringEntry, size uint16) (isMerged bool) {
 	if difference := next.Fingerprint - e.Fingerprint; e.SegmentCount == 1 && difference < uint32(size) {
 		payloadSize = uint16(difference)
 	}
-	isAdjacent := e.link == next.link && next.Time-e.Time <= segmentInterval && e.SegmentCount < maxSegmentCount
+	isAdjacent := e.link == next.link && e.ConnectionKey == next.ConnectionKey && !e.IsClaimed && !next.IsClaimed &&
+		next.Time-e.Time <= segmentInterval && e.SegmentCount < maxSegmentCount
 	if !isAdjacent || payloadSize == 0 || next.Fingerprint != fingerprint.ComputeForSegment(e.Fingerprint, e.SegmentCount, payloadSize) {
 		return false
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/fingerprint"
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 )
@@ -20,12 +21,12 @@ func TestMarkedSegmentSplitsItsBufferInTheRing(t *testing.T) {
 		j.input = packet.Build(nil, &packet.Template{Flow: tuple, Size: payloadSize + 40, Sequence: index})
 		j.mustParseInput()
 		if fingerprints = append(fingerprints, j.frame.ComputeFingerprint()); index != markedIndex {
-			ring.add("b", true, j.getHookPacket(), 1)
+			ring.add("b", true, false, j.getHookPacket(), 1)
 		}
 	}
 	expected := []agent.FingerprintEntry{
-		{Time: 1, Fingerprint: fingerprints[0], SegmentCount: markedIndex, SegmentPayloadSize: payloadSize},
-		{Time: 1, Fingerprint: fingerprints[markedIndex+1], SegmentCount: segmentCount - markedIndex - 1, SegmentPayloadSize: payloadSize},
+		{Time: 1, Fingerprint: fingerprints[0], SegmentCount: markedIndex, SegmentPayloadSize: payloadSize, ConnectionKey: fingerprint.ComputeConnectionKey(&tuple)},
+		{Time: 1, Fingerprint: fingerprints[markedIndex+1], SegmentCount: segmentCount - markedIndex - 1, SegmentPayloadSize: payloadSize, ConnectionKey: fingerprint.ComputeConnectionKey(&tuple)},
 	}
 	if !slices.EqualFunc(ring.entries, expected, func(actual ringEntry, expected agent.FingerprintEntry) bool {
 		return actual.FingerprintEntry == expected

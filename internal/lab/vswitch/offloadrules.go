@@ -154,9 +154,10 @@ func (o *offload) countOnTunnelLocked(peer string, isSent bool, packet *agent.Pa
 			counter.matchedCount++
 		}
 	}
+	isClaimed := isMarked && !isSent && packet.HasCompactMark
 	for _, ring := range o.rings {
-		if !isMarked && ring.rule.Scope.Covers(&packet.Flow) {
-			ring.add(peer, isSent, packet, o.clock.Now())
+		if (!isMarked || isClaimed) && ring.rule.Scope.Covers(&packet.Flow) {
+			ring.add(peer, isSent, isClaimed, packet, o.clock.Now())
 		}
 	}
 }

@@ -93,7 +93,7 @@ func (s *Switch) countOvertaking(j *job, next stage) {
 	key := j.getWaitKey(next)
 	for _, account := range s.waiting.pass(j, key) {
 		if account.IsCounted && s.config.Ledger != nil {
-			s.config.Ledger.CountPacket(FlowPoint{key.flowID, s.config.ID, EventDisplaced, key.peer, account.IsFiltered}, account.Period)
+			s.config.Ledger.CountPacket(FlowPoint{FlowID: key.flowID, Switch: s.config.ID, Kind: EventDisplaced, Peer: key.peer, IsFiltered: account.IsFiltered}, account.Period)
 		}
 	}
 }

@@ -60,15 +60,21 @@ func (s *Switch) newOutputEvent(j *job, kind EventKind, isReported bool) Event {
 
 // countPacket adds j to the ledger's counts of its flow. With EventEntered it first stores the period in j's label.
 func (s *Switch) countPacket(j *job, kind EventKind, peer string) {
+	s.countPacketAt(j, FlowPoint{Kind: kind, Peer: peer})
+}
+
+// countPacketAt is countPacket for point, which needs only the fields that j does not give.
+func (s *Switch) countPacketAt(j *job, point FlowPoint) {
 	label := j.frame.Label
 	if !j.isCounted() || s.config.Ledger == nil {
 		return
 	}
-	if kind == EventEntered {
+	if point.Kind == EventEntered {
 		label.Account.Period = uint32(s.config.Clock.Now() / CountPeriod)
 		j.frame.SetLabel(label)
 	}
-	s.config.Ledger.CountPacket(FlowPoint{label.FlowID, s.config.ID, kind, peer, label.Account.IsFiltered}, label.Account.Period)
+	point.FlowID, point.Switch, point.IsFiltered = label.FlowID, s.config.ID, label.Account.IsFiltered
+	s.config.Ledger.CountPacket(point, label.Account.Period)
 }
 
 func (s *Switch) recordArrival(j *job) {
@@ -85,7 +91,11 @@ func (s *Switch) recordArrival(j *job) {
 
 func (s *Switch) recordLoss(j *job, site Site, cause *loss, isReported bool) {
 	if site == SiteHop || site == SiteReceive && j.inputPort != 0 {
-		s.countPacket(j, EventLost, "")
+		point := FlowPoint{Kind: EventLost}
+		if isReported {
+			point.Reason = cause.drop.Reason
+		}
+		s.countPacketAt(j, point)
 	}
 	if !s.isRecorded(j) {
 		return

@@ -35,6 +35,8 @@ type flowCounter struct {
 	key counterKey
 	// readings are ordered by time.
 	readings []reading
+	// discards are those of the latest reading.
+	discards []*pb.DiscardCount
 }
 
 type counterKey struct {
@@ -90,6 +92,9 @@ func (l *Log) addReadings(epoch *Epoch, watermark *pb.Watermark) {
 			counter := l.counters.get(number)
 			counter.readings = insertReading(counter.readings, reading{watermark.GetTime(), watermark.GetReadTime(), uint32(value.GetPacketCount())},
 				func(left, right reading) int { return cmp.Compare(left.time, right.time) }, func(reading) bool { return true })
+			if counter.readings[len(counter.readings)-1].time == watermark.GetTime() {
+				counter.discards = value.GetDiscards()
+			}
 		}
 	}
 	for _, value := range watermark.GetCounters() {

@@ -39,6 +39,8 @@ const (
 	equalDepartureQuery
 	promptDepartureQuery
 	deficitQuery
+	listingQuery
+	matchQuery
 )
 
 // fingerprintQuery counts the unmarked packets of a class in an interval.
@@ -72,6 +74,11 @@ type queryState struct {
 // ask returns the query of key. A new one covers the interval that getInterval returns, on the clock of key.epoch. The
 // result is nil if the query has no answer and cannot get one.
 func (s *summarizer) ask(key queryKey, getInterval func() (start, end int64)) *fingerprintQuery {
+	return s.askWith(key, func(message *pb.FingerprintQuery) { message.Start, message.End = getInterval() })
+}
+
+// askWith is ask for a new query whose interval and lists completeMessage sets.
+func (s *summarizer) askWith(key queryKey, completeMessage func(*pb.FingerprintQuery)) *fingerprintQuery {
 	query, state := s.log.queries[key], &key.epoch.queries
 	if query != nil && query.answer != nil {
 		return query
@@ -81,7 +88,7 @@ func (s *summarizer) ask(key queryKey, getInterval func() (start, end int64)) *f
 	}
 	if query == nil {
 		message := &pb.FingerprintQuery{Peer: key.peer, Sent: key.isSent, Flow: key.flow.Proto(), Fingerprint: key.fingerprint}
-		message.Start, message.End = getInterval()
+		completeMessage(message)
 		message.QueryId = computeQueryID(key, message)
 		if s.log.queries == nil {
 			s.log.queries = map[queryKey]*fingerprintQuery{}
@@ -114,9 +121,12 @@ func computeQueryID(key queryKey, message *pb.FingerprintQuery) uint64 {
 	content := []byte(key.peer)
 	for _, value := range []uint64{
 		key.epoch.ID(), uint64(key.flow.Hash()), uint64(key.fingerprint), uint64(message.GetStart()), uint64(message.GetEnd()),
-		uint64(compareFlags(key.isSent, false)),
+		uint64(compareFlags(key.isSent, false)), uint64(compareFlags(message.GetListsFingerprints(), false)),
 	} {
 		content = binary.LittleEndian.AppendUint64(content, value)
+	}
+	for _, value := range message.GetMatchedFingerprints() {
+		content = binary.LittleEndian.AppendUint32(content, value)
 	}
 	hash := fnv.New64a()
 	hash.Write(content)

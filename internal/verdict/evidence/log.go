@@ -92,6 +92,8 @@ type Log struct {
 	// queries has the fingerprint queries of all summaries so far, and deficitEnds the last marks of those of checkDeficit.
 	queries     map[queryKey]*fingerprintQuery
 	deficitEnds map[packetClass][]int64
+	// listingStarts has, for the number of a sender's counter, the time from which each listing of its packets was sought.
+	listingStarts map[uint16][]int64
 	// strippingLinks has the sender and the receiver of each link on which a summary has found a stripped mark.
 	strippingLinks [][2]string
 }

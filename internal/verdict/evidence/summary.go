@@ -72,6 +72,7 @@ func (l *Log) summarizeTable(table *packetTable, evidence *pb.Evidence) *proof.P
 	s.prover = proof.NewProver(evidence)
 	s.prover.ProbePauseDuration = probePauseDuration
 	s.addWildcardCoverages()
+	s.addUnmarkedLosses()
 	for _, packetIDs := range s.groupPackets() {
 		s.addStepGroups(packetIDs)
 	}
@@ -120,7 +121,7 @@ func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
 		}
 	}
 	// A hint matters only if packets vanished on a link, or if it logged or sent any.
-	hasVanished := slices.ContainsFunc(sealed.GetTrails(), func(stepGroup *pb.Trail) bool {
+	hasVanished := len(sealed.GetUnmarkedLosses()) > 0 || slices.ContainsFunc(sealed.GetTrails(), func(stepGroup *pb.Trail) bool {
 		return slices.ContainsFunc(stepGroup.GetSteps(), func(step *pb.Step) bool { return l.traits[step.GetEventIndex()].carriesMark }) &&
 			(!l.traits[stepGroup.Steps[len(stepGroup.Steps)-1].GetEventIndex()].isDelivery || slices.ContainsFunc(stepGroup.GetSteps(), (*pb.Step).GetIsCopy) ||
 				slices.ContainsFunc(l.events, func(event *pb.Event) bool { return event.GetFragmentLength() != 0 }))

@@ -28,6 +28,9 @@ func (g packetGroup) estimateFlowCount() float64 {
 		}
 		return 0
 	}
+	if g.unmarkedCount > 0 {
+		return float64(max(uint64(g.unmarkedCount), findSiteCounts(g.result, g.site).GetMissingCount()))
+	}
 	// Complete counts at a site are exact. Otherwise each mark stands for its share of the flow.
 	if counts := findSiteCounts(g.result, g.site); counts.GetCoverage() == pb.CountCoverage_counts_complete {
 		return float64(max(uint64(g.packetCount), counts.GetMissingCount()))

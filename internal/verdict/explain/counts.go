@@ -125,7 +125,7 @@ func (w wording) describeUnsampledLoss(result *pb.DirectionResult, cause *pb.Unc
 	if counts.GetMissingCount() > 0 {
 		text = "no marked packet was lost, but flow counts show " + formatMissing(counts)
 	}
-	text += prefixIfSet(" ", w.formatLossTimes(result, func(period *pb.TimelinePeriod) bool { return period.GetFlowMissingCount() > 0 }))
+	text += prefixIfSet(" ", w.formatMissingTimes(result))
 	share := ", most "
 	if localCount := localCounts.GetMissingCount(); localCount > 0 && localCount >= counts.GetMissingCount() {
 		share = ", all "
@@ -133,6 +133,11 @@ func (w wording) describeUnsampledLoss(result *pb.DirectionResult, cause *pb.Unc
 		share = fmt.Sprintf(", %d of them ", localCount)
 	}
 	return text + prefixIfSet(share, formatCountedLocation(cause))
+}
+
+// formatMissingTimes returns when the counts of result miss packets, or "".
+func (w wording) formatMissingTimes(result *pb.DirectionResult) string {
+	return w.formatLossTimes(result, func(period *pb.TimelinePeriod) bool { return period.GetFlowMissingCount() > 0 })
 }
 
 // wholePathLocation is the location of missing packets that no single hop or link accounts for.

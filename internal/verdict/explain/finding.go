@@ -70,11 +70,15 @@ func labelDirection(direction pb.Direction) string {
 
 func labelGroup(group packetGroup) string {
 	site, cause, markedCount := group.site, group.cause, group.result.GetMarkedCount()
+	share := fmt.Sprintf("%d/%d", site.GetPacketCount(), markedCount)
+	if group.unmarkedCount > 0 {
+		share = fmt.Sprintf("%d unmarked", group.unmarkedCount)
+	}
 	switch {
 	case site.GetKind() == pb.SiteKind_before_hop:
-		return fmt.Sprintf("%d/%d %s", site.GetPacketCount(), markedCount, FormatSiteLocation(site))
+		return share + " " + FormatSiteLocation(site)
 	case site != nil:
-		return fmt.Sprintf("%d/%d %s (%s)", site.GetPacketCount(), markedCount, FormatSiteLocation(site), labelSite(site))
+		return fmt.Sprintf("%s %s (%s)", share, FormatSiteLocation(site), labelSite(site))
 	case cause.GetReason() == pb.InconclusiveReason_unsampled_loss:
 		return Sanitize(cause.GetReason().String() + prefixIfSet(" ", formatCountedLocation(cause)))
 	case cause.GetReason() == pb.InconclusiveReason_no_traffic:

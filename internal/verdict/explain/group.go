@@ -27,6 +27,8 @@ type packetGroup struct {
 	// unverifiedCount packets vanished on the link of site before its counters were live. Without them, a link that
 	// loses every packet would read as one that loses most.
 	unverifiedCount uint32
+	// unmarkedCount is the unmarked_packet_count of site. packetCount does not include it.
+	unmarkedCount uint32
 	// grantedCount IDs of packetCount were granted, and may never have been used.
 	grantedCount uint32
 	isMajor      bool
@@ -37,7 +39,7 @@ type packetGroup struct {
 func listAllGroups(result *pb.DirectionResult) []packetGroup {
 	var groups []packetGroup
 	for _, site := range result.GetLossSites() {
-		groups = append(groups, packetGroup{result: result, site: site, packetCount: site.GetPacketCount()})
+		groups = append(groups, packetGroup{result: result, site: site, packetCount: site.GetPacketCount(), unmarkedCount: site.GetUnmarkedPacketCount()})
 	}
 	sendersByIndex := map[int][]string{}
 	for _, cause := range result.GetUncertainties() {
@@ -70,7 +72,8 @@ func (g packetGroup) getSeenCount() uint32 { return g.packetCount - g.grantedCou
 
 // compareGroups orders the larger group first, and packets that were seen before IDs that may be unused.
 func compareGroups(left, right packetGroup) int {
-	return cmp.Or(cmp.Compare(right.getSeenCount(), left.getSeenCount()), cmp.Compare(right.packetCount, left.packetCount))
+	return cmp.Or(cmp.Compare(right.getSeenCount(), left.getSeenCount()), cmp.Compare(right.packetCount, left.packetCount),
+		cmp.Compare(right.unmarkedCount, left.unmarkedCount))
 }
 
 func (g packetGroup) includes(cause *pb.Uncertainty) bool {

@@ -56,10 +56,15 @@ func splitSite(result *pb.DirectionResult, site *pb.LossSite) (parts []sitePart)
 		part.PacketIds, part.PacketCount = packetIDsByNodeIndex[nodeIndex], uint32(packetIDsByNodeIndex[nodeIndex].Count())
 		parts, packetCount = append(parts, sitePart{part, nodeIndex}), packetCount+part.GetPacketCount()
 	}
-	if packetCount != site.GetPacketCount() {
+	if packetCount != site.GetPacketCount() || len(parts) == 0 {
 		return []sitePart{{site, -1}}
 	}
 	return parts
+}
+
+// hasLossOf reports whether a node or an edge with lostCount and counts has lost the kind of packets that site has.
+func hasLossOf(site *pb.LossSite, lostCount uint32, counts *pb.FlowCounts) bool {
+	return lostCount > 0 || (site.GetUnmarkedPacketCount() > 0 && counts.GetMissingCount() > 0)
 }
 
 // attachSite adds remark to the hop or link of part. Without a node index, that is the last one of its site that lost packets.
@@ -71,14 +76,14 @@ func attachSite(hops []Hop, part sitePart, remark Remark) bool {
 		}
 		hop := &hops[index]
 		if site.GetKind() != pb.SiteKind_before_hop {
-			if hop.Node.GetSwitchId() == site.GetSwitchId() && hop.Node.GetLostCount() > 0 {
+			if hop.Node.GetSwitchId() == site.GetSwitchId() && hasLossOf(site, hop.Node.GetLostCount(), hop.Node.GetFlowCounts()) {
 				hop.Remarks = append(hop.Remarks, remark)
 				return true
 			}
 			continue
 		}
 		for linkIndex, link := range hop.Links {
-			if hop.Node.GetSwitchId() == site.GetPreviousSwitchId() && link.Edge.GetLostCount() > 0 &&
+			if hop.Node.GetSwitchId() == site.GetPreviousSwitchId() && hasLossOf(site, link.Edge.GetLostCount(), link.Edge.GetFlowCounts()) &&
 				hops[link.Edge.GetToNodeIndex()].Node.GetSwitchId() == site.GetSwitchId() {
 				hop.Links[linkIndex].Remarks = append(hop.Links[linkIndex].Remarks, remark)
 				return true

@@ -303,6 +303,9 @@ func (h *Hop) noteEncapsulationChanges(arrivalLinks []pb.Link) {
 }
 
 func (w wording) describeSite(site *pb.LossSite, result *pb.DirectionResult) Remark {
+	if count := site.GetUnmarkedPacketCount(); count > 0 {
+		return Remark{ToneLoss, formatUnmarkedLoss(site), fmt.Sprintf("%d unmarked %s: %s", count, getSiteVerb(site), labelSite(site))}
+	}
 	text := fmt.Sprintf("%d %s", site.GetPacketCount(), FormatSite(site)) + prefixIfSet(", ", w.formatSiteTimes(result, site))
 	if !proto.Equal(site.GetSizes(), result.GetDeliveredSizes()) &&
 		(result.GetDeliveredSizes().GetMaxBytes() != 0 || site.GetDrop().GetReason() == pb.DropReason_mtu_exceeded) {

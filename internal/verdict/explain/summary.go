@@ -191,9 +191,17 @@ func (w wording) summarizeGroups(direction directionGroups) string {
 		}
 		return outcomePrefixes[pb.Outcome_inconclusive] + joinClauses(clauses...)
 	}
+	if result.GetLostCount() == 0 {
+		clauses = append(clauses, "no marked packet was lost")
+	}
 	clauses = append(clauses, describeUnproven(result, describedCount))
 	if result.GetFlowCounts().GetMissingCount() > 0 {
-		clauses = append(clauses, summarizeFlowCounts(result))
+		counts := summarizeFlowCounts(result)
+		if result.GetLostCount() == 0 {
+			// No mark dates the loss.
+			counts += prefixIfSet(" ", w.formatMissingTimes(result))
+		}
+		clauses = append(clauses, counts)
 	}
 	if result.GetIsLossRateUnknown() {
 		clauses = append(clauses, "marks do not give the flow's loss rate")
@@ -207,7 +215,10 @@ func (w wording) summarizeGroups(direction directionGroups) string {
 func (w wording) summarizeSite(group packetGroup, isFirstSite bool) string {
 	site, result := group.site, group.result
 	text := fmt.Sprintf("%d more %s", site.GetPacketCount(), FormatSite(site))
-	if isFirstSite {
+	switch {
+	case group.unmarkedCount > 0:
+		text = formatUnmarkedLoss(site)
+	case isFirstSite:
 		text = fmt.Sprintf("%d of %s %s", site.GetPacketCount(), FormatCount(result.GetMarkedCount(), "marked packet"), FormatSite(site))
 	}
 	var sizes, unverified string
@@ -230,6 +241,11 @@ func (w wording) summarizeSite(group packetGroup, isFirstSite bool) string {
 		unverified = fmt.Sprintf("%s vanished %s, before a counter could rule out lost marks", subject, location)
 	}
 	return joinClauses(text+prefixIfSet(", ", w.formatSiteTimes(result, site)), sizes, unverified)
+}
+
+// formatUnmarkedLoss words a site that has lost no marked packet.
+func formatUnmarkedLoss(site *pb.LossSite) string {
+	return "at least " + FormatCount(site.GetUnmarkedPacketCount(), "unmarked packet") + " " + FormatSite(site)
 }
 
 // describeInterruptions returns a clause on the times that the sample does not cover, or "". It leaves out those that

@@ -22,6 +22,11 @@ func (s *Set) IsCountedLoss(missingCount, enteredCount uint64) bool {
 	return missingCount >= MinCountedLoss && (s.Applies(AnyCountedLoss) || missingCount*countedLossDivisor >= enteredCount)
 }
 
+// CountLost returns the packets that balance has missed for so long that they are not just late.
+func CountLost(balance *pb.CountBalance) uint64 {
+	return balance.GetMissingCount() - min(balance.GetMissingCount(), balance.GetRecentCount())
+}
+
 // countSums sums the balances of one direction.
 type countSums struct {
 	// These are those of the paths. isComplete is set if there is one, and none is partial.
@@ -160,7 +165,7 @@ func (s *Set) locateCountedLoss(direction pb.Direction) (cause *Fact, missingCou
 	cause = &Fact{Kind: CountedLoss, Valid: Always}
 	var largestWeight uint64
 	for _, balance := range s.Evidence.GetBalances() {
-		lostCount := balance.GetMissingCount() - min(balance.GetMissingCount(), balance.GetRecentCount())
+		lostCount := CountLost(balance)
 		weight := 2 * lostCount
 		if balance.GetScope() == pb.CountScope_span_scope {
 			weight = max(1, lostCount) - 1

@@ -89,6 +89,8 @@ const (
 	GrantsShowMatches
 	// FiltersApplied: Each agent applies the filter of the request. Before, the wording doubts one without flow counts.
 	FiltersApplied
+	// UnmarkedLosses: Fingerprints and counted discards name the site of a loss that met no mark.
+	UnmarkedLosses
 )
 
 // formatRanges has the first and the last format of each rule.
@@ -126,6 +128,7 @@ var formatRanges = [...]struct{ first, last uint32 }{
 	AdviceByObstacle:      {5, FormatVersion},
 	GrantsShowMatches:     {5, FormatVersion},
 	FiltersApplied:        {5, FormatVersion},
+	UnmarkedLosses:        {5, FormatVersion},
 }
 
 // AppliesTo reports whether evidence with formatVersion is judged with r.

@@ -37,6 +37,15 @@ var (
 	neverSent = []premise[packetQuestion]{firstHopLogged, firstHopSawNothingMore, everyFragmentMarked}
 )
 
+// The claims about packets without a mark, in a direction whose marks were all delivered and whose counts show a loss.
+var (
+	// unmarkedDiscards: the hop discarded packets of the flow for the reason under which it counted them.
+	unmarkedDiscards = []premise[unmarkedQuestion]{countingHopArmed, countingHopProcessed, predecessorCounted, discardsExplainDeficit}
+
+	// unmarkedLostOnLink: the sender listed the fingerprints of packets that it sent, and some reached no switch that may have got them.
+	unmarkedLostOnLink = []premise[unmarkedQuestion]{countingHopArmed, countingHopProcessed, listedLinkNotSlow, receiverMatched, standbysMatched}
+)
+
 // The claims about a direction in which no loss is proven.
 var (
 	// noLoss: the flow lost nothing in the period of the sample.

@@ -6,7 +6,7 @@ import (
 )
 
 // premise is one condition of a claim about a question of type Q.
-type premise[Q packetQuestion | directionQuestion] struct {
+type premise[Q packetQuestion | directionQuestion | unmarkedQuestion] struct {
 	name PremiseName
 	// reason is given if the premise is missing and no fact is its cause. It must be true whenever that is so.
 	reason pb.InconclusiveReason
@@ -24,7 +24,7 @@ type Missing struct {
 }
 
 // findMissing checks claim. It passes each premise that the evidence does not record to noteUnrecorded.
-func findMissing[Q packetQuestion | directionQuestion](claim []premise[Q], question *Q, noteUnrecorded func(PremiseName)) Missing {
+func findMissing[Q packetQuestion | directionQuestion | unmarkedQuestion](claim []premise[Q], question *Q, noteUnrecorded func(PremiseName)) Missing {
 	for _, next := range claim {
 		switch result := next.check(question); result.State {
 		case fact.Holds:

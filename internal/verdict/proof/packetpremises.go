@@ -148,7 +148,7 @@ var otherReceiversComplete = premise[packetQuestion]{"OtherReceiversComplete", p
 	if !q.Applies(fact.StandbysChecked) {
 		return fact.Result{State: fact.NotRecorded}
 	}
-	for _, standby := range q.listStandbys() {
+	for _, standby := range q.listStandbys(q.epoch.Hop) {
 		if result := q.checkSawNothing(standby); result.State != fact.Holds {
 			// The switch may be an ordinary hop whose predecessor discarded or lost its records.
 			if gap := cmp.Or(q.FindCause(fact.Overflowed), q.FindCause(fact.Restarted)); gap != nil && result.State == fact.Fails {
@@ -179,22 +179,22 @@ func (q *packetQuestion) checkSawNothing(hop *fact.Hop) fact.Result {
 	return result
 }
 
-// listStandbys returns the switches that have logged or delivered packets although none was sent to them, and at which the
+// listStandbys returns the switches but sender that have logged or delivered packets although none was sent to them, and at which the
 // flow does not enter. An origin of replies is known from a status, which overtakes the records.
-func (q *packetQuestion) listStandbys() (hops []*fact.Hop) {
+func (p *Prover) listStandbys(sender *fact.Hop) (hops []*fact.Hop) {
 	isOrigin := func(hop *fact.Hop, direction pb.Direction) bool {
-		for index, origin := range q.Evidence.GetOrigins() {
-			if origin.GetDirection() == direction && origin.GetSwitchId() == hop.GetSwitchId() && !q.isUnusedPrediction(index) {
+		for index, origin := range p.Evidence.GetOrigins() {
+			if origin.GetDirection() == direction && origin.GetSwitchId() == hop.GetSwitchId() && !p.isUnusedPrediction(index) {
 				return true
 			}
 		}
 		return false
 	}
-	for index := range q.Epochs {
-		hop := q.Epochs[index].Hop
-		if (q.Epochs[index].FirstRecordTime != nil || isOrigin(hop, pb.Direction_reply)) && hop != q.epoch.Hop && !slices.Contains(hops, hop) &&
+	for index := range p.Epochs {
+		hop := p.Epochs[index].Hop
+		if (p.Epochs[index].FirstRecordTime != nil || isOrigin(hop, pb.Direction_reply)) && hop != sender && !slices.Contains(hops, hop) &&
 			!isOrigin(hop, pb.Direction_forward) &&
-			!slices.ContainsFunc(q.Evidence.GetEvents(), func(event *pb.Event) bool {
+			!slices.ContainsFunc(p.Evidence.GetEvents(), func(event *pb.Event) bool {
 				return event.GetKind() == pb.EventKind_leave && event.GetPeer() == hop.GetSwitchId()
 			}) {
 			hops = append(hops, hop)

@@ -709,10 +709,14 @@ type FingerprintQuery struct {
 	Fingerprint uint32       `protobuf:"fixed32,5,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// The interval, with both ends, on the clock of the agent that answers. An arrival is dated after it reached the hop, by as
 	// long as it waited there. A departure is dated like a leave, so it may have been sent somewhat before its date.
-	Start         int64 `protobuf:"varint,6,opt,name=start,proto3" json:"start,omitempty"`
-	End           int64 `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Start int64 `protobuf:"varint,6,opt,name=start,proto3" json:"start,omitempty"`
+	End   int64 `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
+	// Replaces fingerprint, and asks for FingerprintAnswer.fingerprints. All of flow is used.
+	ListsFingerprints bool `protobuf:"varint,250,opt,name=lists_fingerprints,json=listsFingerprints,proto3" json:"lists_fingerprints,omitempty"`
+	// Replaces fingerprint, and asks for FingerprintAnswer.matched_count. A query with more than 32,768 is invalid.
+	MatchedFingerprints []uint32 `protobuf:"fixed32,251,rep,packed,name=matched_fingerprints,json=matchedFingerprints,proto3" json:"matched_fingerprints,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FingerprintQuery) Reset() {
@@ -792,6 +796,20 @@ func (x *FingerprintQuery) GetEnd() int64 {
 		return x.End
 	}
 	return 0
+}
+
+func (x *FingerprintQuery) GetListsFingerprints() bool {
+	if x != nil {
+		return x.ListsFingerprints
+	}
+	return false
+}
+
+func (x *FingerprintQuery) GetMatchedFingerprints() []uint32 {
+	if x != nil {
+		return x.MatchedFingerprints
+	}
+	return nil
 }
 
 // Claim makes a trace log the packets of a flow that arrive with the compact mark, which names no trace. An agent with
@@ -2043,7 +2061,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x05flows\x18\x03 \x03(\v2\x18.hoptrace.v1.NetworkFlowR\x05flows\x12\x1d\n" +
 	"\n" +
 	"counter_id\x18\x04 \x01(\aR\tcounterId\x121\n" +
-	"\x06filter\x18\x05 \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\"\xcd\x01\n" +
+	"\x06filter\x18\x05 \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\"\xb1\x02\n" +
 	"\x10FingerprintQuery\x12\x19\n" +
 	"\bquery_id\x18\x01 \x01(\x06R\aqueryId\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x12\x12\n" +
@@ -2051,7 +2069,9 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x04flow\x18\x04 \x01(\v2\x18.hoptrace.v1.NetworkFlowR\x04flow\x12 \n" +
 	"\vfingerprint\x18\x05 \x01(\aR\vfingerprint\x12\x14\n" +
 	"\x05start\x18\x06 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\a \x01(\x03R\x03end\"\xb4\x01\n" +
+	"\x03end\x18\a \x01(\x03R\x03end\x12.\n" +
+	"\x12lists_fingerprints\x18\xfa\x01 \x01(\bR\x11listsFingerprints\x122\n" +
+	"\x14matched_fingerprints\x18\xfb\x01 \x03(\aR\x13matchedFingerprints\"\xb4\x01\n" +
 	"\x05Claim\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x12,\n" +

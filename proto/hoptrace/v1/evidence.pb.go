@@ -358,9 +358,11 @@ type Evidence struct {
 	// If the marks of a wildcard are sparse: one for each direction whose counters leave something open.
 	WildcardCoverages []*WildcardCoverage `protobuf:"bytes,101,rep,name=wildcard_coverages,json=wildcardCoverages,proto3" json:"wildcard_coverages,omitempty"`
 	// The pauses in which marking waited for packets that had vanished on a link, and after which it went on.
-	MarginPauses  []*MarginPause `protobuf:"bytes,220,rep,name=margin_pauses,json=marginPauses,proto3" json:"margin_pauses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MarginPauses []*MarginPause `protobuf:"bytes,220,rep,name=margin_pauses,json=marginPauses,proto3" json:"margin_pauses,omitempty"`
+	// Set only if every marked packet was delivered, for hops and links whose counts miss packets.
+	UnmarkedLosses []*UnmarkedLoss `protobuf:"bytes,250,rep,name=unmarked_losses,json=unmarkedLosses,proto3" json:"unmarked_losses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
@@ -645,6 +647,156 @@ func (x *Evidence) GetMarginPauses() []*MarginPause {
 	return nil
 }
 
+func (x *Evidence) GetUnmarkedLosses() []*UnmarkedLoss {
+	if x != nil {
+		return x.UnmarkedLosses
+	}
+	return nil
+}
+
+// UnmarkedLoss is what a hop, or the ends of a link, logged about packets of the flow that had no mark of the trace.
+type UnmarkedLoss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the hop or the link in Evidence.balances.
+	BalanceIndex uint32 `protobuf:"varint,1,opt,name=balance_index,json=balanceIndex,proto3" json:"balance_index,omitempty"`
+	// The packets that the hop discarded, or those whose fingerprints the sender of the link listed.
+	PacketCount uint64 `protobuf:"varint,2,opt,name=packet_count,json=packetCount,proto3" json:"packet_count,omitempty"`
+	// When the packets reached the hop or left the sender, on its clock.
+	Interval *Interval `protobuf:"bytes,3,opt,name=interval,proto3" json:"interval,omitempty"`
+	// At a hop: the cause that it logged.
+	Drop *Drop `protobuf:"bytes,4,opt,name=drop,proto3" json:"drop,omitempty"`
+	// On a link: the answers of its receiver, and of each standby, whose ring covers every time at which the packets could arrive.
+	Matches       []*FingerprintMatch `protobuf:"bytes,5,rep,name=matches,proto3" json:"matches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnmarkedLoss) Reset() {
+	*x = UnmarkedLoss{}
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnmarkedLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnmarkedLoss) ProtoMessage() {}
+
+func (x *UnmarkedLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnmarkedLoss.ProtoReflect.Descriptor instead.
+func (*UnmarkedLoss) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UnmarkedLoss) GetBalanceIndex() uint32 {
+	if x != nil {
+		return x.BalanceIndex
+	}
+	return 0
+}
+
+func (x *UnmarkedLoss) GetPacketCount() uint64 {
+	if x != nil {
+		return x.PacketCount
+	}
+	return 0
+}
+
+func (x *UnmarkedLoss) GetInterval() *Interval {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
+func (x *UnmarkedLoss) GetDrop() *Drop {
+	if x != nil {
+		return x.Drop
+	}
+	return nil
+}
+
+func (x *UnmarkedLoss) GetMatches() []*FingerprintMatch {
+	if x != nil {
+		return x.Matches
+	}
+	return nil
+}
+
+// FingerprintMatch is an upper bound on the listed packets of an UnmarkedLoss that reached a switch.
+type FingerprintMatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SwitchId      string                 `protobuf:"bytes,1,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
+	Epoch         uint64                 `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	PacketCount   uint64                 `protobuf:"varint,3,opt,name=packet_count,json=packetCount,proto3" json:"packet_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FingerprintMatch) Reset() {
+	*x = FingerprintMatch{}
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FingerprintMatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FingerprintMatch) ProtoMessage() {}
+
+func (x *FingerprintMatch) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FingerprintMatch.ProtoReflect.Descriptor instead.
+func (*FingerprintMatch) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FingerprintMatch) GetSwitchId() string {
+	if x != nil {
+		return x.SwitchId
+	}
+	return ""
+}
+
+func (x *FingerprintMatch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *FingerprintMatch) GetPacketCount() uint64 {
+	if x != nil {
+		return x.PacketCount
+	}
+	return 0
+}
+
 type MarginPause struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	OriginIndex uint32                 `protobuf:"varint,1,opt,name=origin_index,json=originIndex,proto3" json:"origin_index,omitempty"`
@@ -656,7 +808,7 @@ type MarginPause struct {
 
 func (x *MarginPause) Reset() {
 	*x = MarginPause{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +820,7 @@ func (x *MarginPause) String() string {
 func (*MarginPause) ProtoMessage() {}
 
 func (x *MarginPause) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +833,7 @@ func (x *MarginPause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarginPause.ProtoReflect.Descriptor instead.
 func (*MarginPause) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MarginPause) GetOriginIndex() uint32 {
@@ -713,7 +865,7 @@ type WildcardCoverage struct {
 
 func (x *WildcardCoverage) Reset() {
 	*x = WildcardCoverage{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +877,7 @@ func (x *WildcardCoverage) String() string {
 func (*WildcardCoverage) ProtoMessage() {}
 
 func (x *WildcardCoverage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +890,7 @@ func (x *WildcardCoverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WildcardCoverage.ProtoReflect.Descriptor instead.
 func (*WildcardCoverage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WildcardCoverage) GetDirection() Direction {
@@ -777,7 +929,7 @@ type Destination struct {
 
 func (x *Destination) Reset() {
 	*x = Destination{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +941,7 @@ func (x *Destination) String() string {
 func (*Destination) ProtoMessage() {}
 
 func (x *Destination) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +954,7 @@ func (x *Destination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destination.ProtoReflect.Descriptor instead.
 func (*Destination) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Destination) GetDirection() Direction {
@@ -859,7 +1011,7 @@ type ReplyCoverage struct {
 
 func (x *ReplyCoverage) Reset() {
 	*x = ReplyCoverage{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +1023,7 @@ func (x *ReplyCoverage) String() string {
 func (*ReplyCoverage) ProtoMessage() {}
 
 func (x *ReplyCoverage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1036,7 @@ func (x *ReplyCoverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyCoverage.ProtoReflect.Descriptor instead.
 func (*ReplyCoverage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplyCoverage) GetWatchedDeliveryCounts() []uint32 {
@@ -988,7 +1140,7 @@ type CountBalance struct {
 
 func (x *CountBalance) Reset() {
 	*x = CountBalance{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1152,7 @@ func (x *CountBalance) String() string {
 func (*CountBalance) ProtoMessage() {}
 
 func (x *CountBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1165,7 @@ func (x *CountBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountBalance.ProtoReflect.Descriptor instead.
 func (*CountBalance) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CountBalance) GetDirection() Direction {
@@ -1151,7 +1303,7 @@ type MarkPeriod struct {
 
 func (x *MarkPeriod) Reset() {
 	*x = MarkPeriod{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1315,7 @@ func (x *MarkPeriod) String() string {
 func (*MarkPeriod) ProtoMessage() {}
 
 func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1328,7 @@ func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkPeriod.ProtoReflect.Descriptor instead.
 func (*MarkPeriod) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MarkPeriod) GetDirection() Direction {
@@ -1237,7 +1389,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1401,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1414,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Origin) GetDirection() Direction {
@@ -1347,7 +1499,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1511,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1524,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Grant) GetOriginIndex() uint32 {
@@ -1439,7 +1591,7 @@ type HopEvidence struct {
 
 func (x *HopEvidence) Reset() {
 	*x = HopEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1603,7 @@ func (x *HopEvidence) String() string {
 func (*HopEvidence) ProtoMessage() {}
 
 func (x *HopEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1616,7 @@ func (x *HopEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEvidence.ProtoReflect.Descriptor instead.
 func (*HopEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HopEvidence) GetSwitchId() string {
@@ -1590,7 +1742,7 @@ type EpochEvidence struct {
 
 func (x *EpochEvidence) Reset() {
 	*x = EpochEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1754,7 @@ func (x *EpochEvidence) String() string {
 func (*EpochEvidence) ProtoMessage() {}
 
 func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1767,7 @@ func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEvidence.ProtoReflect.Descriptor instead.
 func (*EpochEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EpochEvidence) GetSwitchId() string {
@@ -1760,7 +1912,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1924,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1937,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClockSample) GetRequestTime() int64 {
@@ -1829,7 +1981,7 @@ type Trail struct {
 
 func (x *Trail) Reset() {
 	*x = Trail{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1993,7 @@ func (x *Trail) String() string {
 func (*Trail) ProtoMessage() {}
 
 func (x *Trail) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +2006,7 @@ func (x *Trail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trail.ProtoReflect.Descriptor instead.
 func (*Trail) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Trail) GetPacketIds() []byte {
@@ -1917,7 +2069,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2081,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2094,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Step) GetEpochIndex() uint32 {
@@ -2103,7 +2255,7 @@ type SlowLink struct {
 
 func (x *SlowLink) Reset() {
 	*x = SlowLink{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2267,7 @@ func (x *SlowLink) String() string {
 func (*SlowLink) ProtoMessage() {}
 
 func (x *SlowLink) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2280,7 @@ func (x *SlowLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowLink.ProtoReflect.Descriptor instead.
 func (*SlowLink) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SlowLink) GetFromSwitchId() string {
@@ -2156,7 +2308,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xff\f\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xc4\r\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x1d\n" +
@@ -2198,7 +2350,18 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x14has_unverified_ports\x18< \x01(\bR\x12hasUnverifiedPorts\x12$\n" +
 	"\x0ewaits_for_loss\x18d \x01(\bR\fwaitsForLoss\x12L\n" +
 	"\x12wildcard_coverages\x18e \x03(\v2\x1d.hoptrace.v1.WildcardCoverageR\x11wildcardCoverages\x12>\n" +
-	"\rmargin_pauses\x18\xdc\x01 \x03(\v2\x18.hoptrace.v1.MarginPauseR\fmarginPausesJ\x04\b\x15\x10\x16\"D\n" +
+	"\rmargin_pauses\x18\xdc\x01 \x03(\v2\x18.hoptrace.v1.MarginPauseR\fmarginPauses\x12C\n" +
+	"\x0funmarked_losses\x18\xfa\x01 \x03(\v2\x19.hoptrace.v1.UnmarkedLossR\x0eunmarkedLossesJ\x04\b\x15\x10\x16\"\xe9\x01\n" +
+	"\fUnmarkedLoss\x12#\n" +
+	"\rbalance_index\x18\x01 \x01(\rR\fbalanceIndex\x12!\n" +
+	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\x121\n" +
+	"\binterval\x18\x03 \x01(\v2\x15.hoptrace.v1.IntervalR\binterval\x12%\n" +
+	"\x04drop\x18\x04 \x01(\v2\x11.hoptrace.v1.DropR\x04drop\x127\n" +
+	"\amatches\x18\x05 \x03(\v2\x1d.hoptrace.v1.FingerprintMatchR\amatches\"h\n" +
+	"\x10FingerprintMatch\x12\x1b\n" +
+	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12!\n" +
+	"\fpacket_count\x18\x03 \x01(\x04R\vpacketCount\"D\n" +
 	"\vMarginPause\x12!\n" +
 	"\forigin_index\x18\x01 \x01(\rR\voriginIndex\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\"\xab\x01\n" +
@@ -2409,81 +2572,88 @@ func file_hoptrace_v1_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_hoptrace_v1_evidence_proto_goTypes = []any{
 	(CountScope)(0),          // 0: hoptrace.v1.CountScope
 	(MarkCheck)(0),           // 1: hoptrace.v1.MarkCheck
 	(EndCause)(0),            // 2: hoptrace.v1.EndCause
 	(Direction)(0),           // 3: hoptrace.v1.Direction
 	(*Evidence)(nil),         // 4: hoptrace.v1.Evidence
-	(*MarginPause)(nil),      // 5: hoptrace.v1.MarginPause
-	(*WildcardCoverage)(nil), // 6: hoptrace.v1.WildcardCoverage
-	(*Destination)(nil),      // 7: hoptrace.v1.Destination
-	(*ReplyCoverage)(nil),    // 8: hoptrace.v1.ReplyCoverage
-	(*CountBalance)(nil),     // 9: hoptrace.v1.CountBalance
-	(*MarkPeriod)(nil),       // 10: hoptrace.v1.MarkPeriod
-	(*Origin)(nil),           // 11: hoptrace.v1.Origin
-	(*Grant)(nil),            // 12: hoptrace.v1.Grant
-	(*HopEvidence)(nil),      // 13: hoptrace.v1.HopEvidence
-	(*EpochEvidence)(nil),    // 14: hoptrace.v1.EpochEvidence
-	(*ClockSample)(nil),      // 15: hoptrace.v1.ClockSample
-	(*Trail)(nil),            // 16: hoptrace.v1.Trail
-	(*Step)(nil),             // 17: hoptrace.v1.Step
-	(*SlowLink)(nil),         // 18: hoptrace.v1.SlowLink
-	(*Event)(nil),            // 19: hoptrace.v1.Event
-	(*NetworkFlow)(nil),      // 20: hoptrace.v1.NetworkFlow
-	(*Interval)(nil),         // 21: hoptrace.v1.Interval
-	(*Range)(nil),            // 22: hoptrace.v1.Range
-	(*Flow)(nil),             // 23: hoptrace.v1.Flow
-	(*PacketFilter)(nil),     // 24: hoptrace.v1.PacketFilter
-	(ArmState)(0),            // 25: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),    // 26: hoptrace.v1.SamplerStatus
-	(*Watermark)(nil),        // 27: hoptrace.v1.Watermark
-	(*Gap)(nil),              // 28: hoptrace.v1.Gap
-	(*CounterReading)(nil),   // 29: hoptrace.v1.CounterReading
+	(*UnmarkedLoss)(nil),     // 5: hoptrace.v1.UnmarkedLoss
+	(*FingerprintMatch)(nil), // 6: hoptrace.v1.FingerprintMatch
+	(*MarginPause)(nil),      // 7: hoptrace.v1.MarginPause
+	(*WildcardCoverage)(nil), // 8: hoptrace.v1.WildcardCoverage
+	(*Destination)(nil),      // 9: hoptrace.v1.Destination
+	(*ReplyCoverage)(nil),    // 10: hoptrace.v1.ReplyCoverage
+	(*CountBalance)(nil),     // 11: hoptrace.v1.CountBalance
+	(*MarkPeriod)(nil),       // 12: hoptrace.v1.MarkPeriod
+	(*Origin)(nil),           // 13: hoptrace.v1.Origin
+	(*Grant)(nil),            // 14: hoptrace.v1.Grant
+	(*HopEvidence)(nil),      // 15: hoptrace.v1.HopEvidence
+	(*EpochEvidence)(nil),    // 16: hoptrace.v1.EpochEvidence
+	(*ClockSample)(nil),      // 17: hoptrace.v1.ClockSample
+	(*Trail)(nil),            // 18: hoptrace.v1.Trail
+	(*Step)(nil),             // 19: hoptrace.v1.Step
+	(*SlowLink)(nil),         // 20: hoptrace.v1.SlowLink
+	(*Event)(nil),            // 21: hoptrace.v1.Event
+	(*NetworkFlow)(nil),      // 22: hoptrace.v1.NetworkFlow
+	(*Interval)(nil),         // 23: hoptrace.v1.Interval
+	(*Drop)(nil),             // 24: hoptrace.v1.Drop
+	(*Range)(nil),            // 25: hoptrace.v1.Range
+	(*Flow)(nil),             // 26: hoptrace.v1.Flow
+	(*PacketFilter)(nil),     // 27: hoptrace.v1.PacketFilter
+	(ArmState)(0),            // 28: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),    // 29: hoptrace.v1.SamplerStatus
+	(*Watermark)(nil),        // 30: hoptrace.v1.Watermark
+	(*Gap)(nil),              // 31: hoptrace.v1.Gap
+	(*CounterReading)(nil),   // 32: hoptrace.v1.CounterReading
 }
 var file_hoptrace_v1_evidence_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.Evidence.end_cause:type_name -> hoptrace.v1.EndCause
-	11, // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
-	12, // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
-	13, // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
-	14, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
-	19, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
-	20, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
-	16, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
-	18, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
-	21, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
-	9,  // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
-	10, // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
-	8,  // 12: hoptrace.v1.Evidence.reply_coverage:type_name -> hoptrace.v1.ReplyCoverage
-	7,  // 13: hoptrace.v1.Evidence.destinations:type_name -> hoptrace.v1.Destination
-	6,  // 14: hoptrace.v1.Evidence.wildcard_coverages:type_name -> hoptrace.v1.WildcardCoverage
-	5,  // 15: hoptrace.v1.Evidence.margin_pauses:type_name -> hoptrace.v1.MarginPause
-	3,  // 16: hoptrace.v1.WildcardCoverage.direction:type_name -> hoptrace.v1.Direction
-	3,  // 17: hoptrace.v1.Destination.direction:type_name -> hoptrace.v1.Direction
-	3,  // 18: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
-	0,  // 19: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
-	3,  // 20: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
-	21, // 21: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
-	22, // 22: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
-	3,  // 23: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
-	23, // 24: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
-	24, // 25: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
-	22, // 26: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
-	25, // 27: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
-	26, // 28: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
-	15, // 29: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
-	27, // 30: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
-	28, // 31: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
-	22, // 32: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
-	29, // 33: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
-	17, // 34: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
-	1,  // 35: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	13, // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
+	14, // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
+	15, // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
+	16, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
+	21, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
+	22, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
+	18, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
+	20, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
+	23, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
+	11, // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
+	12, // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
+	10, // 12: hoptrace.v1.Evidence.reply_coverage:type_name -> hoptrace.v1.ReplyCoverage
+	9,  // 13: hoptrace.v1.Evidence.destinations:type_name -> hoptrace.v1.Destination
+	8,  // 14: hoptrace.v1.Evidence.wildcard_coverages:type_name -> hoptrace.v1.WildcardCoverage
+	7,  // 15: hoptrace.v1.Evidence.margin_pauses:type_name -> hoptrace.v1.MarginPause
+	5,  // 16: hoptrace.v1.Evidence.unmarked_losses:type_name -> hoptrace.v1.UnmarkedLoss
+	23, // 17: hoptrace.v1.UnmarkedLoss.interval:type_name -> hoptrace.v1.Interval
+	24, // 18: hoptrace.v1.UnmarkedLoss.drop:type_name -> hoptrace.v1.Drop
+	6,  // 19: hoptrace.v1.UnmarkedLoss.matches:type_name -> hoptrace.v1.FingerprintMatch
+	3,  // 20: hoptrace.v1.WildcardCoverage.direction:type_name -> hoptrace.v1.Direction
+	3,  // 21: hoptrace.v1.Destination.direction:type_name -> hoptrace.v1.Direction
+	3,  // 22: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
+	0,  // 23: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
+	3,  // 24: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
+	23, // 25: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
+	25, // 26: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
+	3,  // 27: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
+	26, // 28: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
+	27, // 29: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
+	25, // 30: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
+	28, // 31: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
+	29, // 32: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
+	17, // 33: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
+	30, // 34: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
+	31, // 35: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
+	25, // 36: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
+	32, // 37: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
+	19, // 38: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
+	1,  // 39: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_evidence_proto_init() }
@@ -2492,15 +2662,15 @@ func file_hoptrace_v1_evidence_proto_init() {
 		return
 	}
 	file_hoptrace_v1_record_proto_init()
-	file_hoptrace_v1_evidence_proto_msgTypes[9].OneofWrappers = []any{}
-	file_hoptrace_v1_evidence_proto_msgTypes[10].OneofWrappers = []any{}
+	file_hoptrace_v1_evidence_proto_msgTypes[11].OneofWrappers = []any{}
+	file_hoptrace_v1_evidence_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_evidence_proto_rawDesc), len(file_hoptrace_v1_evidence_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1501,6 +1501,12 @@ type FingerprintAnswer struct {
 	// The ring lacks no packet from this time until that finish. The counts are an upper bound only if it is present and not after
 	// start. Otherwise the ring began later, was overwritten, or missed packets, and a count of 0 proves nothing.
 	CompleteSince *int64 `protobuf:"varint,4,opt,name=complete_since,json=completeSince,proto3,oneof" json:"complete_since,omitempty"`
+	// With FingerprintQuery.lists_fingerprints: those of up to 32,768 packets with the query's tuple that the ring has from
+	// start to end.
+	Fingerprints []uint32 `protobuf:"fixed32,250,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	// With FingerprintQuery.matched_fingerprints: how many of them can be paired, one for one, with the packets of packet_count
+	// and late_count, which are not set, or with arrivals that had the compact mark. Absent without a ring.
+	MatchedCount  *uint32 `protobuf:"varint,251,opt,name=matched_count,json=matchedCount,proto3,oneof" json:"matched_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1559,6 +1565,20 @@ func (x *FingerprintAnswer) GetLateCount() uint64 {
 func (x *FingerprintAnswer) GetCompleteSince() int64 {
 	if x != nil && x.CompleteSince != nil {
 		return *x.CompleteSince
+	}
+	return 0
+}
+
+func (x *FingerprintAnswer) GetFingerprints() []uint32 {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+func (x *FingerprintAnswer) GetMatchedCount() uint32 {
+	if x != nil && x.MatchedCount != nil {
+		return *x.MatchedCount
 	}
 	return 0
 }
@@ -1667,8 +1687,11 @@ func (x *HopReading) GetSkippedCount() uint64 {
 type FlowReading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sequence number of a record of this epoch that carries a value of the counter. It identifies the counter.
-	Sequence      uint32 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	PacketCount   uint64 `protobuf:"varint,2,opt,name=packet_count,json=packetCount,proto3" json:"packet_count,omitempty"`
+	Sequence    uint32 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	PacketCount uint64 `protobuf:"varint,2,opt,name=packet_count,json=packetCount,proto3" json:"packet_count,omitempty"`
+	// The packets with the counter's tuple that the hop has discarded since that record, wherever they came from. At most 4 causes
+	// are counted. If the datapath keeps the flow counters, only a counter of leaves has any: the drops of its queue.
+	Discards      []*DiscardCount `protobuf:"bytes,250,rep,name=discards,proto3" json:"discards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1711,6 +1734,74 @@ func (x *FlowReading) GetSequence() uint32 {
 }
 
 func (x *FlowReading) GetPacketCount() uint64 {
+	if x != nil {
+		return x.PacketCount
+	}
+	return 0
+}
+
+func (x *FlowReading) GetDiscards() []*DiscardCount {
+	if x != nil {
+		return x.Discards
+	}
+	return nil
+}
+
+type DiscardCount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Drop  *Drop                  `protobuf:"bytes,1,opt,name=drop,proto3" json:"drop,omitempty"`
+	// As Event.peer of an error.
+	Port          string `protobuf:"bytes,2,opt,name=port,proto3" json:"port,omitempty"`
+	PacketCount   uint64 `protobuf:"varint,3,opt,name=packet_count,json=packetCount,proto3" json:"packet_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardCount) Reset() {
+	*x = DiscardCount{}
+	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardCount) ProtoMessage() {}
+
+func (x *DiscardCount) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardCount.ProtoReflect.Descriptor instead.
+func (*DiscardCount) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DiscardCount) GetDrop() *Drop {
+	if x != nil {
+		return x.Drop
+	}
+	return nil
+}
+
+func (x *DiscardCount) GetPort() string {
+	if x != nil {
+		return x.Port
+	}
+	return ""
+}
+
+func (x *DiscardCount) GetPacketCount() uint64 {
 	if x != nil {
 		return x.PacketCount
 	}
@@ -1781,7 +1872,7 @@ type SamplerStatus struct {
 
 func (x *SamplerStatus) Reset() {
 	*x = SamplerStatus{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1884,7 @@ func (x *SamplerStatus) String() string {
 func (*SamplerStatus) ProtoMessage() {}
 
 func (x *SamplerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1897,7 @@ func (x *SamplerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplerStatus.ProtoReflect.Descriptor instead.
 func (*SamplerStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SamplerStatus) GetSamplerId() uint64 {
@@ -2010,7 +2101,7 @@ type MatchCounts struct {
 
 func (x *MatchCounts) Reset() {
 	*x = MatchCounts{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2113,7 @@ func (x *MatchCounts) String() string {
 func (*MatchCounts) ProtoMessage() {}
 
 func (x *MatchCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2126,7 @@ func (x *MatchCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchCounts.ProtoReflect.Descriptor instead.
 func (*MatchCounts) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MatchCounts) GetMatchedCount() uint64 {
@@ -2065,7 +2156,7 @@ type CorruptMarks struct {
 
 func (x *CorruptMarks) Reset() {
 	*x = CorruptMarks{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2168,7 @@ func (x *CorruptMarks) String() string {
 func (*CorruptMarks) ProtoMessage() {}
 
 func (x *CorruptMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2181,7 @@ func (x *CorruptMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorruptMarks.ProtoReflect.Descriptor instead.
 func (*CorruptMarks) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CorruptMarks) GetFlowHash() uint32 {
@@ -2134,7 +2225,7 @@ type CounterReading struct {
 
 func (x *CounterReading) Reset() {
 	*x = CounterReading{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2237,7 @@ func (x *CounterReading) String() string {
 func (*CounterReading) ProtoMessage() {}
 
 func (x *CounterReading) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2250,7 @@ func (x *CounterReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterReading.ProtoReflect.Descriptor instead.
 func (*CounterReading) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CounterReading) GetPeer() string {
@@ -2229,7 +2320,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2332,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2345,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Range) GetFirst() uint32 {
@@ -2282,7 +2373,7 @@ type Interval struct {
 
 func (x *Interval) Reset() {
 	*x = Interval{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2385,7 @@ func (x *Interval) String() string {
 func (*Interval) ProtoMessage() {}
 
 func (x *Interval) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2398,7 @@ func (x *Interval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interval.ProtoReflect.Descriptor instead.
 func (*Interval) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Interval) GetStart() int64 {
@@ -2430,14 +2521,17 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x10silent_switch_id\x18\x02 \x01(\tR\x0esilentSwitchId\x12(\n" +
 	"\x10holder_switch_id\x18\x03 \x01(\tR\x0eholderSwitchId\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x05 \x01(\x03R\x03end\"\xaf\x01\n" +
+	"\x03end\x18\x05 \x01(\x03R\x03end\"\x91\x02\n" +
 	"\x11FingerprintAnswer\x12\x19\n" +
 	"\bquery_id\x18\x01 \x01(\x06R\aqueryId\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\x12\x1d\n" +
 	"\n" +
 	"late_count\x18\x03 \x01(\x04R\tlateCount\x12*\n" +
-	"\x0ecomplete_since\x18\x04 \x01(\x03H\x00R\rcompleteSince\x88\x01\x01B\x11\n" +
-	"\x0f_complete_since\"\xfe\x01\n" +
+	"\x0ecomplete_since\x18\x04 \x01(\x03H\x00R\rcompleteSince\x88\x01\x01\x12#\n" +
+	"\ffingerprints\x18\xfa\x01 \x03(\aR\ffingerprints\x12)\n" +
+	"\rmatched_count\x18\xfb\x01 \x01(\rH\x01R\fmatchedCount\x88\x01\x01B\x11\n" +
+	"\x0f_complete_sinceB\x10\n" +
+	"\x0e_matched_count\"\xfe\x01\n" +
 	"\n" +
 	"HopReading\x12\"\n" +
 	"\n" +
@@ -2450,10 +2544,15 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"port_count\x18\x06 \x01(\x04R\tportCount\x12#\n" +
 	"\rskipped_count\x18\a \x01(\x04R\fskippedCountB\r\n" +
-	"\v_sampler_id\"L\n" +
+	"\v_sampler_id\"\x84\x01\n" +
 	"\vFlowReading\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12!\n" +
-	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\"\xf5\t\n" +
+	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\x126\n" +
+	"\bdiscards\x18\xfa\x01 \x03(\v2\x19.hoptrace.v1.DiscardCountR\bdiscards\"l\n" +
+	"\fDiscardCount\x12%\n" +
+	"\x04drop\x18\x01 \x01(\v2\x11.hoptrace.v1.DropR\x04drop\x12\x12\n" +
+	"\x04port\x18\x02 \x01(\tR\x04port\x12!\n" +
+	"\fpacket_count\x18\x03 \x01(\x04R\vpacketCount\"\xf5\t\n" +
 	"\rSamplerStatus\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12/\n" +
@@ -2607,7 +2706,7 @@ func file_hoptrace_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_hoptrace_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_hoptrace_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_hoptrace_v1_record_proto_goTypes = []any{
 	(EventKind)(0),            // 0: hoptrace.v1.EventKind
 	(Link)(0),                 // 1: hoptrace.v1.Link
@@ -2627,13 +2726,14 @@ var file_hoptrace_v1_record_proto_goTypes = []any{
 	(*FingerprintAnswer)(nil), // 15: hoptrace.v1.FingerprintAnswer
 	(*HopReading)(nil),        // 16: hoptrace.v1.HopReading
 	(*FlowReading)(nil),       // 17: hoptrace.v1.FlowReading
-	(*SamplerStatus)(nil),     // 18: hoptrace.v1.SamplerStatus
-	(*MatchCounts)(nil),       // 19: hoptrace.v1.MatchCounts
-	(*CorruptMarks)(nil),      // 20: hoptrace.v1.CorruptMarks
-	(*CounterReading)(nil),    // 21: hoptrace.v1.CounterReading
-	(*Range)(nil),             // 22: hoptrace.v1.Range
-	(*Interval)(nil),          // 23: hoptrace.v1.Interval
-	(*SignedMessage)(nil),     // 24: hoptrace.v1.SignedMessage
+	(*DiscardCount)(nil),      // 18: hoptrace.v1.DiscardCount
+	(*SamplerStatus)(nil),     // 19: hoptrace.v1.SamplerStatus
+	(*MatchCounts)(nil),       // 20: hoptrace.v1.MatchCounts
+	(*CorruptMarks)(nil),      // 21: hoptrace.v1.CorruptMarks
+	(*CounterReading)(nil),    // 22: hoptrace.v1.CounterReading
+	(*Range)(nil),             // 23: hoptrace.v1.Range
+	(*Interval)(nil),          // 24: hoptrace.v1.Interval
+	(*SignedMessage)(nil),     // 25: hoptrace.v1.SignedMessage
 }
 var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	6,  // 0: hoptrace.v1.NetworkFlow.flow:type_name -> hoptrace.v1.Flow
@@ -2646,24 +2746,26 @@ var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	8,  // 7: hoptrace.v1.RecordBatch.flows:type_name -> hoptrace.v1.NetworkFlow
 	11, // 8: hoptrace.v1.RecordBatch.gaps:type_name -> hoptrace.v1.Gap
 	13, // 9: hoptrace.v1.RecordBatch.watermark:type_name -> hoptrace.v1.Watermark
-	24, // 10: hoptrace.v1.RecordBatch.receipt:type_name -> hoptrace.v1.SignedMessage
-	18, // 11: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
-	20, // 12: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
-	21, // 13: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
+	25, // 10: hoptrace.v1.RecordBatch.receipt:type_name -> hoptrace.v1.SignedMessage
+	19, // 11: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
+	21, // 12: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
+	22, // 13: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
 	17, // 14: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
-	23, // 15: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
+	24, // 15: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
 	16, // 16: hoptrace.v1.Watermark.hop_readings:type_name -> hoptrace.v1.HopReading
 	15, // 17: hoptrace.v1.Watermark.fingerprint_answers:type_name -> hoptrace.v1.FingerprintAnswer
 	14, // 18: hoptrace.v1.Watermark.address_periods:type_name -> hoptrace.v1.AddressPeriod
-	5,  // 19: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
-	23, // 20: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
-	19, // 21: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
-	19, // 22: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 19: hoptrace.v1.FlowReading.discards:type_name -> hoptrace.v1.DiscardCount
+	9,  // 20: hoptrace.v1.DiscardCount.drop:type_name -> hoptrace.v1.Drop
+	5,  // 21: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
+	24, // 22: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
+	20, // 23: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
+	20, // 24: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_record_proto_init() }
@@ -2677,15 +2779,15 @@ func file_hoptrace_v1_record_proto_init() {
 	file_hoptrace_v1_record_proto_msgTypes[7].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[9].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[10].OneofWrappers = []any{}
-	file_hoptrace_v1_record_proto_msgTypes[12].OneofWrappers = []any{}
-	file_hoptrace_v1_record_proto_msgTypes[15].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[13].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_record_proto_rawDesc), len(file_hoptrace_v1_record_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

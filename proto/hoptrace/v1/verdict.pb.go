@@ -101,7 +101,7 @@ const (
 	// These packets vanished on a link, and no counter could tell lost packets from lost marks.
 	InconclusiveReason_mark_unverified InconclusiveReason = 13
 	// No marked packet was lost, but the flow counters show that other packets of the flow were. The cause's switch_id,
-	// and its last_seen_switch_id for a link, say where most are missing. Counters name no hop.
+	// and its last_seen_switch_id for a link, say where most are missing. Their loss there is not proven.
 	InconclusiveReason_unsampled_loss InconclusiveReason = 14
 	// The switch processed no packets for a long time.
 	InconclusiveReason_hop_stalled InconclusiveReason = 15
@@ -1095,8 +1095,11 @@ type LossSite struct {
 	ArrivalTimeout *durationpb.Duration `protobuf:"bytes,9,opt,name=arrival_timeout,json=arrivalTimeout,proto3" json:"arrival_timeout,omitempty"`
 	// With a rule in drop: one of the packets that it refused. Unset in verdicts of release 0.2.0 and earlier.
 	RefusedPacket *RefusedPacket `protobuf:"bytes,80,opt,name=refused_packet,json=refusedPacket,proto3" json:"refused_packet,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If it is not 0, no marked packet was lost, and packet_count is 0. At least this many other packets of the flow were proven lost
+	// here, by their fingerprints or by the hop's count of its discards. The flow counts give the extent of the loss.
+	UnmarkedPacketCount uint32 `protobuf:"varint,250,opt,name=unmarked_packet_count,json=unmarkedPacketCount,proto3" json:"unmarked_packet_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LossSite) Reset() {
@@ -1197,6 +1200,13 @@ func (x *LossSite) GetRefusedPacket() *RefusedPacket {
 		return x.RefusedPacket
 	}
 	return nil
+}
+
+func (x *LossSite) GetUnmarkedPacketCount() uint32 {
+	if x != nil {
+		return x.UnmarkedPacketCount
+	}
+	return 0
 }
 
 // The ends of a packet show whose rule refused it.
@@ -1898,7 +1908,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\bcoverage\x18\x01 \x01(\x0e2\x1a.hoptrace.v1.CountCoverageR\bcoverage\x12#\n" +
 	"\rentered_count\x18\x02 \x01(\x04R\fenteredCount\x12#\n" +
 	"\rmissing_count\x18\x03 \x01(\x04R\fmissingCount\x12+\n" +
-	"\x12lost_or_late_count\x18\x04 \x01(\x04R\x0flostOrLateCount\"\xd0\x03\n" +
+	"\x12lost_or_late_count\x18\x04 \x01(\x04R\x0flostOrLateCount\"\x85\x04\n" +
 	"\bLossSite\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.hoptrace.v1.SiteKindR\x04kind\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12,\n" +
@@ -1910,7 +1920,8 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\x05sizes\x18\a \x01(\v2\x16.hoptrace.v1.SizeRangeR\x05sizes\x120\n" +
 	"\x14receiver_nic_dropped\x18\b \x01(\bR\x12receiverNicDropped\x12B\n" +
 	"\x0farrival_timeout\x18\t \x01(\v2\x19.google.protobuf.DurationR\x0earrivalTimeout\x12A\n" +
-	"\x0erefused_packet\x18P \x01(\v2\x1a.hoptrace.v1.RefusedPacketR\rrefusedPacket\"\xb8\x01\n" +
+	"\x0erefused_packet\x18P \x01(\v2\x1a.hoptrace.v1.RefusedPacketR\rrefusedPacket\x123\n" +
+	"\x15unmarked_packet_count\x18\xfa\x01 \x01(\rR\x13unmarkedPacketCount\"\xb8\x01\n" +
 	"\rRefusedPacket\x12\x1d\n" +
 	"\n" +
 	"entry_port\x18\x01 \x01(\tR\tentryPort\x12%\n" +

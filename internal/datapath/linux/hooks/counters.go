@@ -20,6 +20,8 @@ type FlowReading struct {
 	Count, DueCount uint64
 	// HasStackedDrop is set if a packet that entered a StackedPort was dropped below it at once.
 	HasStackedDrop bool
+	// QueueDropCount is as in Event.
+	QueueDropCount uint32
 }
 
 // ReadFlowCounter reads the flow counter at point, if that has id.
@@ -29,7 +31,7 @@ func (h *Hooks) ReadFlowCounter(point *Point, id uint64) (reading FlowReading, f
 		return FlowReading{}, false
 	}
 	// The drop of a packet that preceded the counter can make the sum negative.
-	return FlowReading{counter.Count, uint64(max(0, int64(counter.QueuedCount+counter.QueuedOffset))), counter.HasStackedDrop != 0}, true
+	return FlowReading{counter.Count, uint64(max(0, int64(counter.QueuedCount+counter.QueuedOffset))), counter.HasStackedDrop != 0, uint32(counter.QueueDropCount)}, true
 }
 
 // GetLastCounterID returns the ID of the newest flow counter. IDs ascend from 1.

@@ -45,6 +45,7 @@ func (a assembler) addToCounter(counter bpf.Memory, name string, event bpf.Memor
 	segmentCount := event.Field("SegmentCount")
 	a.Set(event.Field("Count"), a.FetchAndAdd(counter.Field(name), segmentCount).Add(segmentCount).Subtract(event.Field("LaterSegmentCount")))
 	a.Set(event.Field("CounterID"), counter.Field("ID"))
+	a.Set(event.Field("QueueDropCount"), counter.Field("QueueDropCount"))
 }
 
 // countFlow adds the packet to its flow counter, if there is one.
@@ -58,10 +59,12 @@ func (a assembler) countQueued(event bpf.Memory) {
 	a.Block(func(end bpf.Label) { a.addToCounter(a.findFlowCounter(event, end), "QueuedCount", event) })
 }
 
-// countQueueDrop notes that the qdisc or the driver has dropped a packet that countQueued counted.
-func (a assembler) countQueueDrop(event bpf.Memory) {
+// countQueueDrop notes that the qdisc or the driver has dropped a packet that countQueued counted. isQueueFull is 1 or 0.
+func (a assembler) countQueueDrop(event, isQueueFull bpf.Memory) {
 	a.Block(func(end bpf.Label) {
-		a.AddAtomically(a.findFlowCounter(event, end).Field("QueuedCount"), bpf.Constant(0).Subtract(event.Field("SegmentCount")))
+		counter, segmentCount := a.findFlowCounter(event, end), event.Field("SegmentCount")
+		a.AddAtomically(counter.Field("QueuedCount"), bpf.Constant(0).Subtract(segmentCount))
+		a.AddAtomically(counter.Field("QueueDropCount"), segmentCount.Multiply(isQueueFull))
 	})
 }
 

@@ -117,6 +117,13 @@ func TestProgramsComputeTheSpecifiedFingerprint(t *testing.T) {
 		if expected := fingerprint.Compute(described); len(packets) != 1 || packets[0].Fingerprint != expected || packets[0].SegmentCount != 1 || completeSince != start {
 			t.Fatalf("the ring has %+v and is complete since %d, expected one packet with the fingerprint %d since %d", packets, completeSince, expected, start)
 		}
+		tuple := flow.Tuple{Protocol: described.Protocol}
+		if described.FragmentOffset == 0 && slices.Contains([]flow.Protocol{flow.TCP, flow.UDP, flow.SCTP}, described.Protocol) {
+			tuple.SourcePort, tuple.DestinationPort = binary.BigEndian.Uint16(described.Payload), binary.BigEndian.Uint16(described.Payload[2:])
+		}
+		if expected := fingerprint.ComputeConnectionKey(&tuple); packets[0].ConnectionKey != expected || packets[0].IsClaimed {
+			t.Fatalf("the ring has %+v, expected an unclaimed packet with the connection key %d", packets, expected)
+		}
 	})
 	if slices.Max(h.tables.shared.FlowUseCounts[:]) != 0 || h.tables.shared.FingerprintScopeCount != 0 {
 		t.Error("a use count remains without a scope")
@@ -145,7 +152,7 @@ func TestTCPBufferIsOneEntryAndUDPBufferIsAGap(t *testing.T) {
 		start, stream := readClock(), makePacket(flow.TCP, source, tcpHeaderSize+2*segmentSize+1)
 		testrequire.NoError(t, receiveFrame(h, buildFingerprintedFrame(stream, false, nil), segmentSize, 1))
 		packets, completeSince := readArrivals(t, h, stream, start)
-		if len(packets) != 1 || packets[0] != (UnmarkedPacket{packets[0].Time, fingerprint.Compute(stream), 3, segmentSize}) || completeSince != start {
+		if len(packets) != 1 || packets[0] != (UnmarkedPacket{packets[0].Time, fingerprint.Compute(stream), 3, segmentSize, fingerprint.ComputeConnectionKey(&flow.Tuple{Protocol: flow.TCP}), false}) || completeSince != start {
 			t.Errorf("the ring has %+v and is complete since %d, expected 3 segments of %d bytes since %d", packets, completeSince, segmentSize, start)
 		}
 		start = readClock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"net/netip"
 	"slices"
 	"sync"
@@ -51,8 +52,20 @@ type ringEntry struct {
 	Time uint64
 	// Fingerprint is 0 if it is unknown. Segments has the count in its high 16 bits, and the payload size in its low ones.
 	LinkKey, Fingerprint, Segments uint32
-	// Stamp is the low bits of the position plus 1. It is written last.
+	// Stamp has the connection key in its high 16 bits, then claimedFlag, and the result of computeGeneration. It is written last.
 	Stamp uint32
+}
+
+// The parts of ringEntry.Stamp.
+const (
+	connectionKeyShift = 16
+	claimedFlag        = 1 << 15
+	generationMask     = claimedFlag - 1
+)
+
+// computeGeneration tells apart the positions that share an entry of a ring with entryCount entries. That of the first is not 0.
+func computeGeneration(position, entryCount uint32) uint32 {
+	return (position/entryCount + 1) & generationMask
 }
 
 // ringHead is the number of positions of a ring that have been taken. It has a cache line of its own.
@@ -107,20 +120,27 @@ func (a assembler) appendFingerprint(event bpf.Memory) {
 		a.Set(entry.Field("Fingerprint"), event.Field("Fingerprint"))
 		a.If(event.Field("SegmentCount").IsAbove(bpf.Constant(math.MaxUint16)), func() { a.Clear(entry.Field("Fingerprint")) })
 		a.Set(entry.Field("Segments"), event.Field("SegmentCount").ShiftLeft(16).Or(event.Field("Size").Subtract(event.Field("HeaderSize")).Mask(math.MaxUint16)))
-		a.Exchange(entry.Field("Stamp"), position.Plus(1))
 		a.Set(event.Field("RingNumber"), ring.Plus(1))
-		a.Set(event.Field("RingStamp"), position.Plus(1))
+		a.Set(event.Field("RingPosition"), position)
+		connectionKey := event.Field("SourcePort").Add(event.Field("DestinationPort").Times(fingerprint.DestinationPortFactor)).
+			Add(event.Field("Protocol").Times(fingerprint.ProtocolFactor))
+		generation := event.Field("RingPosition").ShiftRight(bits.TrailingZeros32(entryCount)).Plus(1).Mask(generationMask)
+		a.Exchange(entry.Field("Stamp"), connectionKey.ShiftLeft(connectionKeyShift).Or(generation))
 	})
 }
 
-// RemoveFingerprint takes the packet of arrival out of its ring. A compact mark may be false, so the programs add each such packet.
-func (h *Hooks) RemoveFingerprint(arrival *Event) {
+// ClaimFingerprint sets UnmarkedPacket.IsClaimed for the packet of arrival. A compact mark may be false, so the programs add each such packet.
+func (h *Hooks) ClaimFingerprint(arrival *Event) {
 	if arrival.RingNumber == 0 {
 		return
 	}
 	entries := h.getRingEntries(int(arrival.RingNumber) - 1)
-	// No position of this entry has the new stamp. An entry that has been overwritten keeps its own.
-	atomic.CompareAndSwapUint32(&entries[(arrival.RingStamp-1)%uint32(len(entries))].Stamp, arrival.RingStamp, arrival.RingStamp-1)
+	entryCount := uint32(len(entries))
+	shared := &entries[arrival.RingPosition%entryCount].Stamp
+	// An entry that has been overwritten keeps its stamp.
+	if stamp := atomic.LoadUint32(shared); stamp&generationMask == computeGeneration(arrival.RingPosition, entryCount) {
+		atomic.CompareAndSwapUint32(shared, stamp, stamp|claimedFlag)
+	}
 }
 
 func (h *Hooks) getRingEntries(ring int) []ringEntry {
@@ -207,6 +227,9 @@ type UnmarkedPacket struct {
 	// Fingerprint is that of the first segment.
 	Fingerprint                      uint32
 	SegmentCount, SegmentPayloadSize uint16
+	// ConnectionKey is the result of fingerprint.ComputeConnectionKey. IsClaimed is set by ClaimFingerprint.
+	ConnectionKey uint16
+	IsClaimed     bool
 }
 
 // ReadFingerprints calls visit for each packet of links that a ring has from start to end. It returns the time from which the
@@ -234,7 +257,9 @@ func (h *Hooks) ReadFingerprints(links []Link, start, end time.Duration, visit f
 			if entry.Fingerprint == 0 {
 				completeSince = max(completeSince, entryTime+1)
 			} else {
-				visit(linkIndex, UnmarkedPacket{entryTime, entry.Fingerprint, uint16(entry.Segments >> 16), uint16(entry.Segments)})
+				visit(linkIndex, UnmarkedPacket{
+					entryTime, entry.Fingerprint, uint16(entry.Segments >> 16), uint16(entry.Segments), uint16(entry.Stamp >> connectionKeyShift), entry.Stamp&claimedFlag != 0,
+				})
 			}
 		}
 	}
@@ -253,16 +278,17 @@ func (h *Hooks) scanRing(ring int, start time.Duration, visit func(ringEntry)) (
 	completeSince = math.MaxInt64
 	for position := atomic.LoadUint64(head); position > 0; position-- {
 		shared := &entries[(position-1)%entryCount]
-		isWritten := atomic.LoadUint32(&shared.Stamp) == uint32(position)
+		stamp := atomic.LoadUint32(&shared.Stamp)
+		isWritten := stamp&generationMask == computeGeneration(uint32(position-1), uint32(entryCount))
 		entry := ringEntry{
 			Time: atomic.LoadUint64(&shared.Time), LinkKey: atomic.LoadUint32(&shared.LinkKey),
-			Fingerprint: atomic.LoadUint32(&shared.Fingerprint), Segments: atomic.LoadUint32(&shared.Segments),
+			Fingerprint: atomic.LoadUint32(&shared.Fingerprint), Segments: atomic.LoadUint32(&shared.Segments), Stamp: stamp,
 		}
 		switch isOverwritten := atomic.LoadUint64(head) >= position+entryCount; {
 		case isOverwritten:
 			return completeSince
 		case !isWritten:
-			// Its program is still running, or it has been removed.
+			// Its program is still running.
 		case time.Duration(entry.Time) < start:
 			return start
 		default:

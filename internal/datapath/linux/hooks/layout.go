@@ -187,10 +187,12 @@ type Event struct {
 	HasFragmentationOffload uint8
 	// HasCompactMark is 1 for a packet that Arrived or was Sent with a compact mark.
 	HasCompactMark uint8
-	// RingNumber is 1 plus the ring that has an entry for the packet, or 0. RingStamp is that entry's Stamp.
+	// RingNumber is 1 plus the ring that has an entry for the packet, or 0. RingPosition has the low bits of its position.
 	RingNumber uint8
-	_          [6]byte
-	RingStamp  uint32
+	_          [2]byte
+	// QueueDropCount has the low bits of that of the flow counter, when Count was read.
+	QueueDropCount uint32
+	RingPosition   uint32
 }
 
 // slot holds the mark of a packet while it is in the switch. The packet carries the slot's index in skb->mark.
@@ -250,6 +252,8 @@ type flowCounter struct {
 	QueuedOffset, HasOffset uint64
 	// HasStackedDrop is 1 once a packet has been dropped while the driver of a StackedPort passed it on.
 	HasStackedDrop uint64
+	// QueueDropCount is the packets that were seen to be dropped for one of QueueReasonNames.
+	QueueDropCount uint64
 	// MarkedPacket is the last packet that took a mark at this Point, which it did at MarkTime.
 	MarkedPacket packetIdentity
 	MarkTime     uint64

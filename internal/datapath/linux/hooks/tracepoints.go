@@ -200,16 +200,32 @@ func (a assembler) hasDropReason(actualReason bpf.Memory, isListed func(name str
 	return bpf.Any(conditions...)
 }
 
+// noCarrierBit is __LINK_STATE_NOCARRIER.
+const noCarrierBit = 2
+
+// QueueReasonNames are the reasons with which a full qdisc or a driver's full ring drops a packet.
+var QueueReasonNames = []string{
+	"QDISC_DROP", "QDISC_BURST_DROP", "QDISC_OVERLIMIT", "QDISC_CONGESTED", "CAKE_FLOOD", "DUALPI2_STEP_DROP", "FQ_BAND_LIMIT", "FQ_FLOW_LIMIT", "FULL_RING",
+}
+
+func isQueueReason(name string) bool { return slices.Contains(QueueReasonNames, name) }
+
 // countEgressDrop counts a packet that was dropped after the egress program.
 func (a assembler) countEgressDrop(reason bpf.Memory) {
 	a.Block(func(done bpf.Label) {
+		isQueueFull := a.Save(bpf.Constant(0))
+		a.If(bpf.All(a.getGlobal("FlowCounterCount").IsNot(0), a.hasDropReason(reason, isQueueReason)), func() {
+			// The qdisc of an interface without a carrier gives the same reason.
+			state := readKernel[uint64](a, getBufferField[uint64](a.kernel.device), a.kernel.deviceState)
+			a.Set(isQueueFull, state.ShiftRight(noCarrierBit).Mask(1).Xor(bpf.Constant(1)))
+		})
 		// A driver that drops a packet may still report success.
 		a.Block(func(notInDriver bpf.Label) {
-			a.countQueueDrop(a.takeTransmission(plainTransmission, notInDriver))
+			a.countQueueDrop(a.takeTransmission(plainTransmission, notInDriver), isQueueFull)
 			a.Jump(done)
 		})
 		a.JumpIf(done, a.getGlobal("FlowCounterCount").Is(0), bpf.Not(a.hasDropReason(reason, isEgressReason)))
-		a.countQueueDrop(a.readLeavingPacket(getBufferField[uint64](a.kernel.device), done))
+		a.countQueueDrop(a.readLeavingPacket(getBufferField[uint64](a.kernel.device), done), isQueueFull)
 	})
 }
 
@@ -281,7 +297,6 @@ func (a assembler) reportMarkedDrop(reason bpf.Memory) {
 			a.Set(event.Field("IsInDriver"), bpf.Constant(1))
 		})
 		a.Set(event.Field("InterfaceIndex"), bpf.At[uint32](device, a.kernel.deviceIndex))
-		const noCarrierBit = 2 // __LINK_STATE_NOCARRIER
 		a.Set(event.Field("HasNoCarrier"), bpf.At[uint64](device, a.kernel.deviceState).ShiftRight(noCarrierBit).Mask(1))
 		a.Set(event.Field("MTU"), bpf.At[uint32](device, a.kernel.deviceMTU))
 		a.readRoute(event)

@@ -91,7 +91,7 @@ func addUncertainty(summary *Summary, cause *pb.Uncertainty) {
 
 // newSiteShare groups by hop, reason and rule, or by link. All links into a NIC that discarded packets are one group.
 func newSiteShare(site *pb.LossSite) *pb.IncidentShare {
-	share := &pb.IncidentShare{PacketCount: site.GetPacketCount(), Site: &pb.LossSite{
+	share := &pb.IncidentShare{PacketCount: site.GetPacketCount() + site.GetUnmarkedPacketCount(), Site: &pb.LossSite{
 		Kind: site.GetKind(), SwitchId: site.GetSwitchId(), Drop: site.GetDrop(), ReceiverNicDropped: site.GetReceiverNicDropped(),
 	}}
 	if site.GetDrop().GetDetail() != "" { // It may describe a port of another tenant than the incident's reader.
