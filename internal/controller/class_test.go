@@ -27,7 +27,7 @@ func TestClassIsStoredWithTheTrace(t *testing.T) {
 		requireNoError(t, err)
 		stored, err := server.getTrace(t.Context(), created.GetId(), 0)
 		requireNoError(t, err)
-		plan := server.waitForActiveTrace(t, created).Plan
+		plan := server.waitForActiveTrace(t, created).GetPlan()
 		if stored.GetRequest().GetIsBatch() != test.isBatchExpected || plan.GetIsBatch() != test.isBatchExpected {
 			t.Errorf("%+v: is_batch is %t in the request and %t in the plan", test, stored.GetRequest().GetIsBatch(), plan.GetIsBatch())
 		}

@@ -37,7 +37,7 @@ func TestCreateTraceResolvesOriginsAndHints(t *testing.T) {
 	} {
 		trace, err := server.createTrace(t.Context(), newRequest(test.vm, test.source, test.destination), "")
 		requireNoError(t, err)
-		plan := server.waitForActiveTrace(t, trace).Plan
+		plan := server.waitForActiveTrace(t, trace).GetPlan()
 		var origins []string
 		for _, origin := range plan.GetOrigins() {
 			origins = append(origins, origin.GetSwitchId(), origin.GetPort(), origin.GetSelector().GetSourceAddress()+">"+origin.GetSelector().GetDestinationAddress())
@@ -73,7 +73,7 @@ func TestCreateTraceFillsDefaults(t *testing.T) {
 		modify(request)
 		trace, err := server.createTrace(t.Context(), request, "")
 		requireNoError(t, err)
-		plan := server.waitForActiveTrace(t, trace).Plan
+		plan := server.waitForActiveTrace(t, trace).GetPlan()
 		actual := fmt.Sprint(plan.GetPacketCap(), plan.GetMarksPerSecond(), plan.GetWindow().AsDuration(), plan.GetDeadline().AsDuration(),
 			plan.GetTransitBound().AsDuration(), plan.GetAttachmentPeriod().AsDuration(), plan.GetTraceReplies())
 		if actual != expected || plan.GetWaitsForLoss() != request.GetWaitForLoss() || trace.GetRequest().GetNic() != "eth0" || trace.GetTenant() != "tenant-1" || trace.GetSubmitter() != "support" {

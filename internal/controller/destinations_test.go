@@ -18,7 +18,7 @@ func TestPlanHasThePortsOfBothDestinations(t *testing.T) {
 		trace, err := server.createTrace(t.Context(), newRequest("vm-1", "10.0.1.5", destination), "")
 		requireNoError(t, err)
 		actual := ""
-		for _, listed := range server.waitForActiveTrace(t, trace).Plan.GetDestinations() {
+		for _, listed := range server.waitForActiveTrace(t, trace).GetPlan().GetDestinations() {
 			actual += fmt.Sprintf("%s %s %s %s; ", listed.GetDirection(), listed.GetAddresses(), listed.GetPorts(), listed.GetSwitchIds())
 		}
 		if actual != expected {
@@ -36,7 +36,7 @@ func TestPlanHasAGatewayOnlyIfItIsTheOnlyExit(t *testing.T) {
 		requireNoError(t, server.importFile(t.Context(), strings.NewReader(strings.Replace(testInventory, "router-1,gateway-1 gateway-2", test.routersAndGateways, 1))))
 		trace, err := server.createTrace(t.Context(), newRequest("vm-1", "10.0.1.5", fmt.Sprint("198.51.100.", index+1)), "")
 		requireNoError(t, err)
-		if actual := server.waitForActiveTrace(t, trace).Plan.GetSoleGatewayId(); actual != test.expected {
+		if actual := server.waitForActiveTrace(t, trace).GetPlan().GetSoleGatewayId(); actual != test.expected {
 			t.Errorf("the sole gateway for %q is %q, expected %q", test.routersAndGateways, actual, test.expected)
 		}
 	}

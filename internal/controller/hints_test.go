@@ -37,7 +37,7 @@ network,grouped,tenant-1,exclusive active nat undeclared router-1,edge-gateway g
 		t.Helper()
 		trace, err := server.createTrace(t.Context(), newRequest("client", "10.0.0.1", "198.51.100.1"), "")
 		requireNoError(t, err)
-		plan := server.waitForActiveTrace(t, trace).Plan
+		plan := server.waitForActiveTrace(t, trace).GetPlan()
 		if groups := formatGroups(plan.GetFailoverGroups()); groups != expectedGroups {
 			t.Errorf("failover_groups = %q, expected %q", groups, expectedGroups)
 		}
@@ -73,7 +73,7 @@ func TestFailoverGroupsBeyondTheMaskAreMerged(t *testing.T) {
 	server := startWithGroups(t, groupCount, 2)
 	trace, err := server.createTrace(t.Context(), newRequest("client", "10.0.0.1", "198.51.100.1"), "")
 	requireNoError(t, err)
-	groups := server.waitForActiveTrace(t, trace).Plan.GetFailoverGroups()
+	groups := server.waitForActiveTrace(t, trace).GetPlan().GetFailoverGroups()
 	if len(groups) != 32 {
 		t.Errorf("the plan has %d failover groups, expected 32", len(groups))
 	}

@@ -46,7 +46,7 @@ func TestUpdateMakesOnlyTheTracesThatItConcernsSuspects(t *testing.T) {
 		requireNoError(t, server.importFile(t.Context(), strings.NewReader(testInventory)))
 		trace, err := server.createTrace(t.Context(), test.request, "")
 		requireNoError(t, err)
-		plan, suspects, now := server.waitForActiveTrace(t, trace).Plan, redaction.NewTransferSuspects(time.Second), time.Now()
+		plan, suspects, now := server.waitForActiveTrace(t, trace).GetPlan(), redaction.NewTransferSuspects(time.Second), time.Now()
 		current, err := server.store.ReadInventory(t.Context())
 		requireNoError(t, err)
 		applyUpdate := func(put *pb.InventoryEntries) (isSuspect, isTransferred bool) {

@@ -132,7 +132,7 @@ func TestTransferOfAReceiverIsFoundForEveryAddressRange(t *testing.T) {
 		setNetwork("net-1")
 		trace, err := server.createTrace(t.Context(), newRequest("vm-1", test.source, test.destination), "")
 		requireNoError(t, err)
-		plan := server.waitForActiveTrace(t, trace).Plan
+		plan := server.waitForActiveTrace(t, trace).GetPlan()
 		for networkID, expected := range map[string]bool{"net-1": false, "net-2": test.isTransferred} {
 			setNetwork(networkID)
 			current, err := server.store.ReadInventory(t.Context())

@@ -15,7 +15,7 @@ func TestPlanPredictsWhereRepliesEnter(t *testing.T) {
 		trace, err := server.createTrace(t.Context(), newRequest("client", "10.0.0.1", destination), "")
 		requireNoError(t, err)
 		var actual []string
-		for _, origin := range server.waitForActiveTrace(t, trace).Plan.GetPredictedReplyOrigins() {
+		for _, origin := range server.waitForActiveTrace(t, trace).GetPlan().GetPredictedReplyOrigins() {
 			actual = append(actual, origin.GetSwitchId()+" "+origin.GetPort())
 		}
 		if !slices.Equal(actual, expected) {

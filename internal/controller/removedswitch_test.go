@@ -30,7 +30,7 @@ nic,server-2,eth0,removed-host,net-3,10.0.0.2
 	for _, destination := range []string{"10.0.0.2", "198.51.100.1"} {
 		trace, err := server.createTrace(t.Context(), newRequest("client", "10.0.0.1", destination), "")
 		requireNoError(t, err)
-		plan := server.waitForActiveTrace(t, trace).Plan
+		plan := server.waitForActiveTrace(t, trace).GetPlan()
 		groups := plan.GetFailoverGroups()
 		if strings.Contains(plan.String(), "removed-") || len(groups) != 1 || !slices.Equal(groups[0].GetSwitchIds(), []string{"router-1", "router-2"}) {
 			t.Errorf("the plan for %s is %v, expected no removed switch, and one failover group of router-1 and router-2", destination, plan)

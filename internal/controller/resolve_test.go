@@ -81,7 +81,7 @@ func TestEveryNICWithTheSourceAddressIsAFirstHop(t *testing.T) {
 			continue
 		}
 		requireNoError(t, err)
-		if count := len(server.waitForActiveTrace(t, trace).Plan.GetOrigins()); count != nicCount {
+		if count := len(server.waitForActiveTrace(t, trace).GetPlan().GetOrigins()); count != nicCount {
 			t.Errorf("the plan has %d origins, expected %d", count, nicCount)
 		}
 	}
@@ -100,7 +100,7 @@ func TestPlanHasEveryRouterGatewayAndDestination(t *testing.T) {
 		switchRows+"kind,id,tenant,router_ids,gateway_ids\nnetwork,large,tenant-1,"+strings.Join(routerIDs, " ")+",gateway-1 gateway-2\n"+nicRows)
 	trace, err := server.createTrace(t.Context(), newRequest("client", "10.0.0.1", "10.0.0.2"), "")
 	requireNoError(t, err)
-	plan, expectedGroups := server.waitForActiveTrace(t, trace).Plan, [][]string{hostIDs, routerIDs, {"gateway-1", "gateway-2"}}
+	plan, expectedGroups := server.waitForActiveTrace(t, trace).GetPlan(), [][]string{hostIDs, routerIDs, {"gateway-1", "gateway-2"}}
 	if !slices.EqualFunc(plan.GetFailoverGroups(), expectedGroups, func(group *pb.FailoverGroup, ids []string) bool { return slices.Equal(group.GetSwitchIds(), ids) }) {
 		t.Errorf("failover_groups = %v, expected %v", plan.GetFailoverGroups(), expectedGroups)
 	}
@@ -173,7 +173,7 @@ func TestOriginOfProbesSaysWhetherItWasLookedUp(t *testing.T) {
 		request.Probe, request.Tenant = true, "tenant-1"
 		trace, err := server.createTrace(t.Context(), request, "")
 		requireNoError(t, err)
-		if origin := server.waitForActiveTrace(t, trace).Plan.GetOrigins()[0]; origin.GetIsLookedUp() != expected {
+		if origin := server.waitForActiveTrace(t, trace).GetPlan().GetOrigins()[0]; origin.GetIsLookedUp() != expected {
 			t.Errorf("with vm %q the origin is {%v}, expected is_looked_up = %t", vm, origin, expected)
 		}
 	}

@@ -53,7 +53,7 @@ func TestTheFilterReachesEveryForwardOrigin(t *testing.T) {
 	request.Filter, request.PacketCap = &pb.PacketFilter{TcpFlagMask: 0x12, TcpFlags: 0x02, MaxSize: 100}, 20
 	trace, err := server.createTrace(t.Context(), request, "")
 	requireNoError(t, err)
-	origins := server.waitForActiveTrace(t, trace).Plan.GetOrigins()
+	origins := server.waitForActiveTrace(t, trace).GetPlan().GetOrigins()
 	if len(origins) != 2 || slices.ContainsFunc(origins, func(origin *pb.Origin) bool { return !proto.Equal(origin.GetFilter(), request.GetFilter()) }) {
 		t.Errorf("origins = %v, expected two with the filter", origins)
 	}

@@ -102,7 +102,7 @@ func (s *Service) settleClockLocked() bool {
 		return false
 	}
 	for _, trace := range s.traces {
-		trace.SubmitTime = s.computeSubmitTimeLocked(trace.stored.Plan)
+		trace.SubmitTime = s.computeSubmitTimeLocked(trace.stored.SubmitTime)
 	}
 	s.isClockSettled = true
 	close(s.clockSettled)

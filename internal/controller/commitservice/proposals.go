@@ -102,16 +102,22 @@ func (c *session) startCommit(request *pb.Commit) {
 	}
 	err := decodeUpdate(request.GetUpdate(), proposal.Update)
 	if request.Update = nil; err == nil { // handleResult keeps request until the write has ended.
-		err = commit.CheckEvidence(proposal.Previous.Plan, proposal.Previous.State, proposal.Update)
-	}
-	if err == nil {
-		err = commit.CheckReceipts(proposal.Previous.Plan, proposal.Previous.State, proposal.Update, s.config.Credentials.VerifyAgentMessage)
+		err = s.checkProposal(proposal)
 	}
 	if err != nil {
 		handleResult(err)
 		return
 	}
 	s.config.Store.SubmitUpdate(c.ctx, proposal, handleResult)
+}
+
+// checkProposal applies the rules that the store does not.
+func (s *Service) checkProposal(proposal store.Proposal) error {
+	plan, previous := proposal.Previous.GetPlan(), proposal.Previous.State.Decode()
+	if err := commit.CheckEvidence(plan, previous, proposal.Update); err != nil {
+		return err
+	}
+	return commit.CheckReceipts(plan, previous, proposal.Update, s.config.Credentials.VerifyAgentMessage)
 }
 
 // deferCommit has the collector repeat request once the store has space for it. The update is not kept meanwhile, so

@@ -145,9 +145,9 @@ func (s *Service) getTimeLocked() time.Time {
 }
 
 // computeSubmitTimeLocked moves a submission to the monotonic clock, so that no later step of a wall clock changes its age.
-func (s *Service) computeSubmitTimeLocked(plan *pb.TracePlan) time.Duration {
+func (s *Service) computeSubmitTimeLocked(submitTime time.Time) time.Duration {
 	const maxAge = 365 * 24 * time.Hour
-	return s.now() - min(max(0, s.getTimeLocked().Sub(plan.GetSubmitTime().AsTime())), maxAge)
+	return s.now() - min(max(0, s.getTimeLocked().Sub(submitTime)), maxAge)
 }
 
 func (s *Service) handleTrace(tag mark.Tag, stored *store.ActiveTrace) {
@@ -157,10 +157,10 @@ func (s *Service) handleTrace(tag mark.Tag, stored *store.ActiveTrace) {
 		delete(s.traces, tag)
 	} else {
 		if trace == nil {
-			trace = &activeTrace{Trace: ownership.Trace{SubmitTime: s.computeSubmitTimeLocked(stored.Plan)}}
+			trace = &activeTrace{Trace: ownership.Trace{SubmitTime: s.computeSubmitTimeLocked(stored.SubmitTime)}}
 			s.traces[tag] = trace
 		}
-		trace.stored, trace.Version, trace.WriteID, trace.EncodedPlan, trace.State = stored, stored.Version, stored.WriteID, stored.Stored.GetPlan(), stored.State
+		trace.stored, trace.Version, trace.WriteID, trace.EncodedPlan, trace.State = stored, stored.Version, stored.WriteID, stored.EncodedPlan, stored.State
 	}
 	trace := s.getTraceLocked(tag)
 	for _, session := range s.sessions {
@@ -235,7 +235,7 @@ func (s *Service) CountOverdueTraces() (overdueCount int) {
 	defer s.mutex.Unlock()
 	now := s.now()
 	for _, trace := range s.traces {
-		if s.isClockSettled && !trace.State.GetDecided() && now > trace.SubmitTime+trace.stored.Plan.GetDeadline().AsDuration()+overdueDelay {
+		if s.isClockSettled && !trace.State.GetDecided() && now > trace.SubmitTime+trace.stored.Deadline+overdueDelay {
 			overdueCount++
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/curiocloud/hoptrace/internal/controller/ownership"
+	"github.com/curiocloud/hoptrace/internal/storage/store"
 	"github.com/curiocloud/hoptrace/internal/util/progressconn"
 	"github.com/curiocloud/hoptrace/internal/verdict/commit"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -182,12 +183,12 @@ func (c *session) writeMessages(connection net.Conn) error {
 		case <-c.ctx.Done():
 			return c.ctx.Err()
 		}
-		message, plans := c.takeMessage()
+		message, traces := c.takeMessage()
 		if message == nil {
 			continue
 		}
 		message.Directory = c.takeDirectory()
-		if err := c.service.signGrants(message, plans); err != nil {
+		if err := c.service.signGrants(message, traces); err != nil {
 			return err
 		}
 		_ = connection.SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed connection.
@@ -200,8 +201,8 @@ func (c *session) writeMessages(connection net.Conn) error {
 	}
 }
 
-// takeMessage returns nil if there is nothing to send. plans are those of the message's assignments.
-func (c *session) takeMessage() (_ *pb.ControllerMessage, plans []*pb.TracePlan) {
+// takeMessage returns nil if there is nothing to send. traces are those of the message's assignments.
+func (c *session) takeMessage() (_ *pb.ControllerMessage, traces []*store.ActiveTrace) {
 	s := c.service
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -219,5 +220,5 @@ func (c *session) takeMessage() (_ *pb.ControllerMessage, plans []*pb.TracePlan)
 	if slices.ContainsFunc(message.GetAssignments(), (*pb.Assignment).GetIsTakeover) {
 		message.ServedPeriods = s.availability.ListServedPeriods()
 	}
-	return message, s.listPlansLocked(message)
+	return message, s.listAssignedLocked(message)
 }

@@ -1,24 +1,28 @@
 package commitservice
 
 import (
+	"github.com/curiocloud/hoptrace/internal/storage/store"
 	"github.com/curiocloud/hoptrace/internal/verdict/commit"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// listPlansLocked returns the plan of each assignment of message.
-func (s *Service) listPlansLocked(message *pb.ControllerMessage) []*pb.TracePlan {
-	plans := make([]*pb.TracePlan, len(message.GetAssignments()))
+// listAssignedLocked returns the trace of each assignment of message.
+func (s *Service) listAssignedLocked(message *pb.ControllerMessage) []*store.ActiveTrace {
+	traces := make([]*store.ActiveTrace, len(message.GetAssignments()))
 	for index, assignment := range message.GetAssignments() {
-		plans[index] = s.traces[mark.Tag(assignment.GetTag())].stored.Plan
+		traces[index] = s.traces[mark.Tag(assignment.GetTag())].stored
 	}
-	return plans
+	return traces
 }
 
 // signGrants must be called without the mutex, because each signature takes about 40 µs.
-func (s *Service) signGrants(message *pb.ControllerMessage, plans []*pb.TracePlan) (err error) {
+func (s *Service) signGrants(message *pb.ControllerMessage, traces []*store.ActiveTrace) (err error) {
 	for index, assignment := range message.GetAssignments() {
-		if assignment.CommittedGrants, err = commit.SignGrants(plans[index], assignment.GetState(), s.config.Credentials.SignMessage); err != nil {
+		if assignment.GetState().GetDecided() { // It has no grants to sign, so its plan need not be decoded.
+			continue
+		}
+		if assignment.CommittedGrants, err = commit.SignGrants(traces[index].GetPlan(), assignment.GetState(), s.config.Credentials.SignMessage); err != nil {
 			return err
 		}
 	}

@@ -43,8 +43,8 @@ func (s *Service) ListWaitedSwitches(isVisible func(tenant string) bool) (switch
 		waited := WaitedSwitch{ID: outage.GetSwitchId(), Duration: time.Duration(outage.GetDuration()), IsDown: outage.GetIsDown()}
 		waited.CertificateRefusal = s.health.GetCertificateRefusal(now, waited.ID)
 		for _, tag := range s.health.ListWaitingTraces(now, waited.ID) {
-			if trace := s.traces[tag]; trace != nil && !trace.State.GetDecided() && isVisible(trace.stored.Stored.GetTenant()) {
-				waited.Traces = append(waited.Traces, WaitingTrace{tag, trace.stored.Stored.GetTenant()})
+			if trace := s.traces[tag]; trace != nil && !trace.State.GetDecided() && isVisible(trace.stored.Tenant) {
+				waited.Traces = append(waited.Traces, WaitingTrace{tag, trace.stored.Tenant})
 			}
 		}
 		if len(waited.Traces) > 0 && s.isListedLocked(now, outage) {

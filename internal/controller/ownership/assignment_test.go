@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/curiocloud/hoptrace/internal/verdict/commit"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -81,7 +82,7 @@ func TestSubscriptionConverges(t *testing.T) {
 			case 3, 4, 5:
 				deliver()
 			default:
-				stored[tag] = &Trace{Version: version + 1, EncodedPlan: []byte{1}, State: &pb.TraceState{NeedsSecondDriver: random.IntN(4) == 0}}
+				stored[tag] = &Trace{Version: version + 1, EncodedPlan: []byte{1}, State: commit.EncodeState(&pb.TraceState{NeedsSecondDriver: random.IntN(4) == 0})}
 				subscription.NoteChange(tag, stored[tag])
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/verdict/commit"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -17,7 +18,7 @@ type Trace struct {
 	WriteID uint64
 	// EncodedPlan is a pb.TracePlan.
 	EncodedPlan []byte
-	State       *pb.TraceState
+	State       commit.EncodedState
 	// SubmitTime is on the controller's monotonic clock.
 	SubmitTime time.Duration
 }
@@ -116,9 +117,9 @@ func (s *Subscription) TakeChanges(message *pb.ControllerMessage, maxByteCount i
 				message.Removals = append(message.Removals, &pb.Removal{Tag: uint64(tag), IsReassigned: trace != nil})
 			}
 		case !isHeld || held.version != trace.Version || held.writeID != trace.WriteID:
-			assignment := &pb.Assignment{Tag: uint64(tag), Version: trace.Version, WriteId: trace.WriteID, State: trace.State, SubmitTime: int64(trace.SubmitTime)}
+			assignment := &pb.Assignment{Tag: uint64(tag), Version: trace.Version, WriteId: trace.WriteID, State: trace.State.Decode(), SubmitTime: int64(trace.SubmitTime)}
 			if !isHeld {
-				assignment.Plan, assignment.IsTakeover = trace.EncodedPlan, isReranked || trace.State.GetAge() > 0
+				assignment.Plan, assignment.IsTakeover = trace.EncodedPlan, isReranked || assignment.GetState().GetAge() > 0
 			}
 			s.held[tag] = heldTrace{version: trace.Version, writeID: trace.WriteID}
 			message.Assignments = append(message.Assignments, assignment)

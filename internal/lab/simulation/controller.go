@@ -246,9 +246,9 @@ func (c *controller) handleProposals(s *session, report *pb.CollectorReport) {
 func (c *controller) startCommit(s *session, stored *storedTrace, request *pb.Commit) {
 	w, previous, update := c.world, stored.active, &pb.TraceUpdate{}
 	mustApply(proto.Unmarshal(request.GetUpdate(), update))
-	next, err := commit.Check(stored.plan, previous.State, update)
+	next, err := commit.Check(stored.plan, previous.State.Decode(), update)
 	if err == nil {
-		err = commit.CheckReceipts(stored.plan, previous.State, update, verifySigner)
+		err = commit.CheckReceipts(stored.plan, previous.State.Decode(), update, verifySigner)
 	}
 	if err != nil {
 		w.failures = append(w.failures, Failure{Kind: "refused_commit", Cause: fmt.Sprintf("%s: %v", stored.history.Name, err)})

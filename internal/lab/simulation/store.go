@@ -15,6 +15,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
+	"github.com/curiocloud/hoptrace/internal/verdict/commit"
 	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -155,8 +156,8 @@ func (w *world) scheduleRestore(fault NodeFault) {
 	})
 }
 
-func requestEnd(state *pb.TraceState, cause pb.EndCause) *pb.TraceState {
-	state = proto.CloneOf(state)
+func requestEnd(encoded commit.EncodedState, cause pb.EndCause) *pb.TraceState {
+	state := encoded.Decode()
 	state.RequestedEnd = cause
 	return state
 }
@@ -213,7 +214,7 @@ func (w *world) applyUpdate(stored *storedTrace, update *pb.TraceUpdate, next *p
 func (w *world) storeState(stored *storedTrace, state *pb.TraceState, version int64, writeID uint64) {
 	encodedPlan, err := proto.Marshal(stored.plan)
 	mustApply(err)
-	stored.active = &ownership.Trace{Version: version, WriteID: writeID, EncodedPlan: encodedPlan, State: state, SubmitTime: stored.SubmitTime}
+	stored.active = &ownership.Trace{Version: version, WriteID: writeID, EncodedPlan: encodedPlan, State: commit.EncodeState(state), SubmitTime: stored.SubmitTime}
 	w.controller.publish(stored)
 }
 

@@ -55,12 +55,12 @@ func TestRestoreKeepsVerdictsAndNeverReusesTagsOrGrants(t *testing.T) {
 		testrequire.NoError(t, err)
 		active := restored.waitForActiveTrace(running)
 		if active.State.GetRequestedEnd() != pb.EndCause_restored_from_backup {
-			t.Errorf("state = %v, expected restored_from_backup", active.State)
+			t.Errorf("state = %v, expected restored_from_backup", active.State.Decode())
 		}
 		if _, _, applied, err := restored.store.UpdateTrace(t.Context(), running, 2, newVerdictUpdate(true, 0)); applied || err != nil {
 			t.Errorf("update at a version from before the restore: applied = %t, error = %v", applied, err)
 		}
-		granted := proto.CloneOf(active.State)
+		granted := active.State.Decode()
 		granted.Grants = grants
 		if _, _, _, err := restored.store.UpdateTrace(t.Context(), running, active.Version, &pb.TraceUpdate{State: granted}); !errors.Is(err, store.ErrInvalidUpdate) {
 			t.Errorf("grant after a restore: error = %v, expected ErrInvalidUpdate", err)

@@ -202,7 +202,7 @@ func startArrivals(b *testing.B, node *testNode) (stop func() (float64, []time.D
 			if trace == nil {
 				return
 			}
-			if update, found := updates.LoadAndDelete(trace.Plan.GetOriginVm()); found {
+			if update, found := updates.LoadAndDelete(trace.GetPlan().GetOriginVm()); found {
 				time.AfterFunc(arrivingTraceDuration, func() {
 					proposal := store.Proposal{Tag: tag, Previous: trace, Update: update.(*pb.TraceUpdate), Time: time.Now()}
 					node.store.SubmitUpdate(ctx, proposal, func(error) {}) // A trace without a verdict is missing from the rate.

@@ -132,7 +132,7 @@ func checkRestoredTrace(t *testing.T, s *testNode, expected *pb.Trace) {
 		t.Errorf("the list for %+v lacks trace %s", query, expected.GetId())
 	}
 	if !expected.GetAttachmentFinished() {
-		if plan := s.waitForActiveTrace(tag).Plan; plan.GetPacketCap() != expected.GetRequest().GetPacketCap() {
+		if plan := s.waitForActiveTrace(tag).GetPlan(); plan.GetPacketCap() != expected.GetRequest().GetPacketCap() {
 			t.Errorf("plan = %v, expected the packet cap of %v", plan, expected.GetRequest())
 		}
 	}

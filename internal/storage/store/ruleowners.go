@@ -19,7 +19,7 @@ func (s *Store) findRuleOwners(ctx context.Context, change *traceChange) (owners
 	defer cancel()
 	current, err := s.ReadRecentInventory(readContext)
 	if err == nil {
-		owners, err = ruleowner.Find(readContext, current.View, change.previous.Plan, change.decided)
+		owners, err = ruleowner.Find(readContext, current.View, change.previous.GetPlan(), change.decided)
 	}
 	if err != nil && ctx.Err() == nil {
 		s.logger.Warn("cannot find the owners of a verdict's rules", "trace", traceid.Format(change.tag), "error", err)

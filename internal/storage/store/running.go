@@ -63,7 +63,7 @@ func (r *RunningTraces) applyChange(tag mark.Tag, trace *ActiveTrace) {
 		r.removeLocked(tag)
 		r.notifyLocked(tag)
 	} else if !r.traces[tag].observed {
-		r.putLocked(tag, runningTrace{owner: TraceOwner{trace.Stored.GetTenant(), trace.Stored.GetSubmitter()}, observed: true})
+		r.putLocked(tag, runningTrace{owner: TraceOwner{trace.Tenant, trace.Submitter}, observed: true})
 	}
 }
 

@@ -150,7 +150,7 @@ func TestTraceLifecycle(t *testing.T) {
 	s := storetest.Start(t)
 	tag := createTrace(t, s)
 	view := watchActiveTraces(t, s)
-	if plan := view.waitForTrace(t, tag, 1).Plan; plan.GetTag() != uint64(tag) {
+	if plan := view.waitForTrace(t, tag, 1).GetPlan(); plan.GetTag() != uint64(tag) {
 		t.Errorf("plan has tag %d, expected %d", plan.GetTag(), tag)
 	}
 	requireNoError(t, s.CancelTrace(t.Context(), tag))

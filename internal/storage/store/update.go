@@ -84,15 +84,18 @@ func (s *Store) UpdateTrace(
 	if current == nil {
 		return nil, 0, applied, nil
 	}
-	return current.State, current.Version, applied, nil
+	return current.State.Decode(), current.Version, applied, nil
 }
 
 // CancelTrace sets requested_end, unless the trace is not running or is already ending.
 func (s *Store) CancelTrace(ctx context.Context, tag mark.Tag) error {
 	current, err := s.readActiveTrace(ctx, tag)
 	for err == nil && current != nil && !current.State.GetDecided() && current.State.GetRequestedEnd() == pb.EndCause_end_cause_unspecified {
-		change := newTraceChange(Proposal{Tag: tag, Previous: current, WriteID: rand.Uint64()}, proto.CloneOf(current.State))
-		change.update.State.RequestedEnd = pb.EndCause_cancel_requested
+		change, state := newTraceChange(Proposal{Tag: tag, Previous: current, WriteID: rand.Uint64()}), current.State.Decode()
+		state.RequestedEnd = pb.EndCause_cancel_requested
+		if err := change.setState(state); err != nil {
+			return err
+		}
 		current, _, err = s.commitTraceChange(ctx, change)
 	}
 	return err
@@ -122,12 +125,20 @@ func (c *traceChange) needsEtcdRequest() bool {
 	return c.verdict != nil && (len(c.verdict.GetEvidence()) > maxEvidencePartBytes || c.request == nil || ruleowner.HasRefusedPacket(c.decided))
 }
 
-func newTraceChange(proposal Proposal, state *pb.TraceState) *traceChange {
+func newTraceChange(proposal Proposal) *traceChange {
 	previous := proposal.Previous
 	return &traceChange{tag: proposal.Tag, previous: previous, update: &pb.StoredUpdate{
-		Tag: uint64(proposal.Tag), ExpectedVersion: previous.Version, ExpectedWriteId: previous.WriteID, WriteId: proposal.WriteID, State: state,
-		LateRecordCount: previous.Stored.GetLateRecordCount(), AttachmentCount: previous.Stored.GetAttachmentCount(),
+		Tag: uint64(proposal.Tag), ExpectedVersion: previous.Version, ExpectedWriteId: previous.WriteID, WriteId: proposal.WriteID,
+		LateRecordCount: previous.LateRecordCount, AttachmentCount: previous.AttachmentCount,
 	}}
+}
+
+// setState makes the update create a version with state, even if that is empty.
+func (c *traceChange) setState(state *pb.TraceState) (err error) {
+	if c.update.State, err = (proto.MarshalOptions{}).MarshalAppend([]byte{}, state); err != nil {
+		return fmt.Errorf("%w: state: %w", ErrInvalidUpdate, err)
+	}
+	return nil
 }
 
 func (c *traceChange) addValue(key string, value []byte) {
@@ -136,13 +147,15 @@ func (c *traceChange) addValue(key string, value []byte) {
 
 func (s *Store) prepareChange(proposal Proposal) (*traceChange, error) {
 	previous, update := proposal.Previous, proposal.Update
-	state, err := commit.Apply(previous.Plan, previous.State, update)
+	state, err := commit.Apply(previous.GetPlan(), previous.State.Decode(), update)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
 	}
-	change := newTraceChange(proposal, state)
+	change := newTraceChange(proposal)
 	if update.GetFinished() {
-		change.update.State, change.update.Finished = nil, true
+		change.update.Finished = true
+	} else if err := change.setState(state); err != nil {
+		return nil, err
 	}
 	if state.GetDecided() && !previous.State.GetDecided() {
 		verdict, verdictErr := layout.CompressMessage(update.GetVerdict())
@@ -185,16 +198,16 @@ func (s *Store) buildWrite(ctx context.Context, change *traceChange) (*write, er
 		}
 		change.addValue(layout.FormatTagKey(layout.VerdictPrefix, change.tag), []byte(layout.EncodeMessage(change.verdict)))
 	}
-	priority := updatePriority.forClass(change.previous.Plan)
-	if change.previous.State.GetDecided() {
-		priority = backgroundPriority
+	priority := backgroundPriority
+	if !change.previous.State.GetDecided() {
+		priority = updatePriority.forClass(change.previous.GetPlan())
 	}
 	request, err := newUpdateWrite(change.update, priority)
 	if err != nil {
-		return nil, fmt.Errorf("%w: state: %w", ErrInvalidUpdate, err)
+		return nil, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
 	}
 	// A checkpoint writes the state together with the plan.
-	if byteCount := len(request.encoded) + len(change.previous.Stored.GetPlan()); byteCount > kv.MaxWriteBytes {
+	if byteCount := len(request.encoded) + len(change.previous.EncodedPlan); byteCount > kv.MaxWriteBytes {
 		return nil, fmt.Errorf("%w: it has %d bytes after compression, expected at most %d", ErrInvalidUpdate, byteCount, kv.MaxWriteBytes)
 	}
 	return request, nil

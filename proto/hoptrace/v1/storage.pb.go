@@ -899,11 +899,11 @@ type StoredUpdate struct {
 	ExpectedVersion int64                  `protobuf:"varint,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	ExpectedWriteId uint64                 `protobuf:"fixed64,3,opt,name=expected_write_id,json=expectedWriteId,proto3" json:"expected_write_id,omitempty"`
 	WriteId         uint64                 `protobuf:"fixed64,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	// The next version. Without it and without finished, the update only adds values.
-	State           *TraceState `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	LateRecordCount uint32      `protobuf:"varint,6,opt,name=late_record_count,json=lateRecordCount,proto3" json:"late_record_count,omitempty"`
-	AttachmentCount uint32      `protobuf:"varint,7,opt,name=attachment_count,json=attachmentCount,proto3" json:"attachment_count,omitempty"`
-	Finished        bool        `protobuf:"varint,8,opt,name=finished,proto3" json:"finished,omitempty"`
+	// The encoded TraceState of the next version. Without it and without finished, the update only adds values.
+	State           []byte `protobuf:"bytes,5,opt,name=state,proto3,oneof" json:"state,omitempty"`
+	LateRecordCount uint32 `protobuf:"varint,6,opt,name=late_record_count,json=lateRecordCount,proto3" json:"late_record_count,omitempty"`
+	AttachmentCount uint32 `protobuf:"varint,7,opt,name=attachment_count,json=attachmentCount,proto3" json:"attachment_count,omitempty"`
+	Finished        bool   `protobuf:"varint,8,opt,name=finished,proto3" json:"finished,omitempty"`
 	// The verdict, late records and parts of evidence, with their keys. No key gets two different values.
 	Values        []*BackupValue `protobuf:"bytes,9,rep,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -968,7 +968,7 @@ func (x *StoredUpdate) GetWriteId() uint64 {
 	return 0
 }
 
-func (x *StoredUpdate) GetState() *TraceState {
+func (x *StoredUpdate) GetState() []byte {
 	if x != nil {
 		return x.State
 	}
@@ -1927,17 +1927,18 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\x06active\x18\x03 \x01(\v2\x1e.hoptrace.v1.StoredActiveTraceR\x06active\x12\x19\n" +
 	"\bwrite_id\x18\x04 \x01(\x06R\awriteId\x12)\n" +
 	"\x10idempotency_hash\x18\x05 \x01(\fR\x0fidempotencyHash\x12#\n" +
-	"\rsubmission_id\x18\x06 \x01(\x06R\fsubmissionId\"\xe6\x02\n" +
+	"\rsubmission_id\x18\x06 \x01(\x06R\fsubmissionId\"\xdc\x02\n" +
 	"\fStoredUpdate\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x03R\x0fexpectedVersion\x12*\n" +
 	"\x11expected_write_id\x18\x03 \x01(\x06R\x0fexpectedWriteId\x12\x19\n" +
-	"\bwrite_id\x18\x04 \x01(\x06R\awriteId\x12-\n" +
-	"\x05state\x18\x05 \x01(\v2\x17.hoptrace.v1.TraceStateR\x05state\x12*\n" +
+	"\bwrite_id\x18\x04 \x01(\x06R\awriteId\x12\x19\n" +
+	"\x05state\x18\x05 \x01(\fH\x00R\x05state\x88\x01\x01\x12*\n" +
 	"\x11late_record_count\x18\x06 \x01(\rR\x0flateRecordCount\x12)\n" +
 	"\x10attachment_count\x18\a \x01(\rR\x0fattachmentCount\x12\x1a\n" +
 	"\bfinished\x18\b \x01(\bR\bfinished\x120\n" +
-	"\x06values\x18\t \x03(\v2\x18.hoptrace.v1.BackupValueR\x06values\"#\n" +
+	"\x06values\x18\t \x03(\v2\x18.hoptrace.v1.BackupValueR\x06valuesB\b\n" +
+	"\x06_state\"#\n" +
 	"\rStoredRemoval\x12\x12\n" +
 	"\x04tags\x18\x01 \x03(\x06R\x04tags\"s\n" +
 	"\rStoredClosure\x12)\n" +
@@ -2066,27 +2067,26 @@ var file_hoptrace_v1_storage_proto_depIdxs = []int32{
 	12, // 12: hoptrace.v1.StoredCommand.removal:type_name -> hoptrace.v1.StoredRemoval
 	13, // 13: hoptrace.v1.StoredCommand.closure:type_name -> hoptrace.v1.StoredClosure
 	3,  // 14: hoptrace.v1.StoredCreation.active:type_name -> hoptrace.v1.StoredActiveTrace
-	25, // 15: hoptrace.v1.StoredUpdate.state:type_name -> hoptrace.v1.TraceState
-	20, // 16: hoptrace.v1.StoredUpdate.values:type_name -> hoptrace.v1.BackupValue
-	15, // 17: hoptrace.v1.StoredCheckpoint.rejections:type_name -> hoptrace.v1.StoredRejections
-	17, // 18: hoptrace.v1.StoredInventory.change:type_name -> hoptrace.v1.StoredInventoryChange
-	0,  // 19: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
-	19, // 20: hoptrace.v1.BackupRecord.trace:type_name -> hoptrace.v1.BackupTrace
-	20, // 21: hoptrace.v1.BackupRecord.value:type_name -> hoptrace.v1.BackupValue
-	16, // 22: hoptrace.v1.BackupRecord.inventory:type_name -> hoptrace.v1.StoredInventory
-	21, // 23: hoptrace.v1.BackupRecord.archive:type_name -> hoptrace.v1.BackupArchive
-	22, // 24: hoptrace.v1.BackupRecord.archived:type_name -> hoptrace.v1.BackupArchivedTrace
-	2,  // 25: hoptrace.v1.BackupTrace.trace:type_name -> hoptrace.v1.StoredTrace
-	4,  // 26: hoptrace.v1.BackupTrace.verdict:type_name -> hoptrace.v1.StoredVerdict
-	3,  // 27: hoptrace.v1.BackupTrace.active:type_name -> hoptrace.v1.StoredActiveTrace
-	28, // 28: hoptrace.v1.BackupArchive.head:type_name -> hoptrace.v1.ArchiveHead
-	29, // 29: hoptrace.v1.BackupArchivedTrace.trace:type_name -> hoptrace.v1.ArchivedTrace
-	30, // 30: hoptrace.v1.BackupArchivedTrace.evidence:type_name -> hoptrace.v1.ArchivedEvidence
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	20, // 15: hoptrace.v1.StoredUpdate.values:type_name -> hoptrace.v1.BackupValue
+	15, // 16: hoptrace.v1.StoredCheckpoint.rejections:type_name -> hoptrace.v1.StoredRejections
+	17, // 17: hoptrace.v1.StoredInventory.change:type_name -> hoptrace.v1.StoredInventoryChange
+	0,  // 18: hoptrace.v1.BackupRecord.tag_space:type_name -> hoptrace.v1.StoredTagSpace
+	19, // 19: hoptrace.v1.BackupRecord.trace:type_name -> hoptrace.v1.BackupTrace
+	20, // 20: hoptrace.v1.BackupRecord.value:type_name -> hoptrace.v1.BackupValue
+	16, // 21: hoptrace.v1.BackupRecord.inventory:type_name -> hoptrace.v1.StoredInventory
+	21, // 22: hoptrace.v1.BackupRecord.archive:type_name -> hoptrace.v1.BackupArchive
+	22, // 23: hoptrace.v1.BackupRecord.archived:type_name -> hoptrace.v1.BackupArchivedTrace
+	2,  // 24: hoptrace.v1.BackupTrace.trace:type_name -> hoptrace.v1.StoredTrace
+	4,  // 25: hoptrace.v1.BackupTrace.verdict:type_name -> hoptrace.v1.StoredVerdict
+	3,  // 26: hoptrace.v1.BackupTrace.active:type_name -> hoptrace.v1.StoredActiveTrace
+	28, // 27: hoptrace.v1.BackupArchive.head:type_name -> hoptrace.v1.ArchiveHead
+	29, // 28: hoptrace.v1.BackupArchivedTrace.trace:type_name -> hoptrace.v1.ArchivedTrace
+	30, // 29: hoptrace.v1.BackupArchivedTrace.evidence:type_name -> hoptrace.v1.ArchivedEvidence
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_storage_proto_init() }
@@ -2104,6 +2104,7 @@ func file_hoptrace_v1_storage_proto_init() {
 		(*StoredCommand_Closure)(nil),
 		(*StoredCommand_ClosureExpiry)(nil),
 	}
+	file_hoptrace_v1_storage_proto_msgTypes[11].OneofWrappers = []any{}
 	file_hoptrace_v1_storage_proto_msgTypes[18].OneofWrappers = []any{
 		(*BackupRecord_TagSpace)(nil),
 		(*BackupRecord_Trace)(nil),

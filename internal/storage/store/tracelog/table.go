@@ -12,7 +12,6 @@
 package tracelog
 
 import (
-	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -22,45 +21,13 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
+	"github.com/curiocloud/hoptrace/internal/verdict/commit"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // HashSize is the size of an idempotency hash.
 const HashSize = 16
-
-// ActiveTrace is one version of a trace whose attachment has not finished. It is never modified.
-type ActiveTrace struct {
-	// Plan is shared by all versions.
-	Plan  *pb.TracePlan
-	State *pb.TraceState
-	// Version grows with each update, and is replaced by a restore. It is positive.
-	Version int64
-	// WriteID identifies the write of this version.
-	WriteID uint64
-	// Stored has State, and Plan in encoded form.
-	Stored *pb.StoredActiveTrace
-}
-
-func newActiveTrace(stored *pb.StoredActiveTrace, version int64, writeID uint64) (*ActiveTrace, error) {
-	if stored == nil {
-		return nil, errors.New("the active trace is missing")
-	}
-	if stored.State == nil {
-		stored.State = &pb.TraceState{}
-	}
-	trace := &ActiveTrace{Plan: &pb.TracePlan{}, State: stored.GetState(), Version: version, WriteID: writeID, Stored: stored}
-	if err := layout.DecodeMessage(stored.GetPlan(), trace.Plan); err != nil {
-		return nil, err
-	}
-	return trace, nil
-}
-
-// Encode returns the value of the trace's key under layout.ActivePrefix.
-func (a *ActiveTrace) Encode() []byte {
-	value, _ := layout.EncodeActiveValueWithID(a.Version, a.WriteID, a.Stored) // Stored has been decoded, so its strings are UTF-8.
-	return value
-}
 
 // Value is a key of a trace that only the entry at revision holds.
 type Value struct {
@@ -209,6 +176,8 @@ type Entry struct {
 	revision  int64
 	byteCount int
 	commands  []*pb.StoredCommand
+	// states has the state of each of commands, which is empty unless that is an update.
+	states []commit.EncodedState
 }
 
 // DecodeEntry returns an Entry without commands, and the error, if stored is damaged.
@@ -218,14 +187,29 @@ func DecodeEntry(stored *mvccpb.KeyValue) (Entry, error) {
 	if err == nil {
 		err = layout.DecodeMessage(encoded, &batch)
 	}
+	states := make([]commit.EncodedState, len(batch.GetCommands()))
+	for index := 0; index < len(states) && err == nil; index++ {
+		states[index], err = parseState(batch.Commands[index].GetUpdate())
+	}
 	// The entry counts by what it takes in etcd, or by a share of what its traces take in memory.
 	const maxCompressionRatio = 4
 	decoded := Entry{key: string(stored.Key), revision: stored.ModRevision, byteCount: len(stored.Key) + max(len(stored.Value), len(encoded)/maxCompressionRatio)}
 	if err != nil {
 		return decoded, fmt.Errorf("the log's entry at revision %d: %w", stored.ModRevision, err)
 	}
-	decoded.commands = batch.GetCommands()
+	decoded.commands, decoded.states = batch.GetCommands(), states
 	return decoded, nil
+}
+
+// parseState takes an update that may be nil.
+func parseState(update *pb.StoredUpdate) (state commit.EncodedState, err error) {
+	if len(update.GetState()) == 0 {
+		return state, nil
+	}
+	if state, err = commit.ParseState(update.GetState()); err != nil {
+		return state, fmt.Errorf("%w: decode a stored TraceState: %w", layout.ErrDamaged, err)
+	}
+	return state, nil
 }
 
 // ApplyEntry applies the next entry, and appends its effects to changes.
@@ -243,7 +227,7 @@ func (t *Table) ApplyEntry(changes []Change, next Entry) []Change {
 		case *pb.StoredCommand_Creation:
 			changes = t.applyCreation(changes, applied, content.Creation)
 		case *pb.StoredCommand_Update:
-			changes = t.applyUpdate(changes, applied, content.Update)
+			changes = t.applyUpdate(changes, applied, content.Update, next.states[index])
 		case *pb.StoredCommand_Removal:
 			changes = t.applyRemoval(changes, content.Removal)
 		case *pb.StoredCommand_Closure:
@@ -297,7 +281,7 @@ func (t *Table) applyCreation(changes []Change, applied *appliedEntry, creation 
 }
 
 // applyUpdate may find the trace removed, or with any other version, in a replay.
-func (t *Table) applyUpdate(changes []Change, applied *appliedEntry, update *pb.StoredUpdate) []Change {
+func (t *Table) applyUpdate(changes []Change, applied *appliedEntry, update *pb.StoredUpdate, state commit.EncodedState) []Change {
 	change := Change{Tag: mark.Tag(update.GetTag())}
 	trace := t.traces[change.Tag]
 	if trace == nil {
@@ -317,13 +301,7 @@ func (t *Table) applyUpdate(changes []Change, applied *appliedEntry, update *pb.
 		return changes
 	}
 	if !update.GetFinished() {
-		change.Active = &ActiveTrace{
-			Plan: previous.Plan, State: update.GetState(), Version: update.GetExpectedVersion() + 1, WriteID: update.GetWriteId(),
-			Stored: &pb.StoredActiveTrace{
-				Plan: previous.Stored.GetPlan(), State: update.GetState(), Tenant: previous.Stored.GetTenant(), Submitter: previous.Stored.GetSubmitter(),
-				LateRecordCount: update.GetLateRecordCount(), AttachmentCount: update.GetAttachmentCount(),
-			},
-		}
+		change.Active = previous.buildNextVersion(update, state)
 	}
 	t.setActive(trace, change.Active)
 	trace.WriteID, trace.activeRevision = update.GetWriteId(), applied.revision

@@ -180,7 +180,7 @@ func (s *testStore) drawCommand() *pb.StoredCommand {
 	if choice := s.random.IntN(4); choice == 0 {
 		update.Finished = true
 	} else if choice > 1 {
-		update.State = &pb.TraceState{Age: s.revision}
+		update.State = []byte(layout.EncodeMessage(&pb.TraceState{Age: s.revision}))
 	}
 	if s.random.IntN(2) == 0 { // Some values are so large that a trace takes several checkpoints.
 		value := make([]byte, []int{1, 2, 3, 150 << 10}[s.random.IntN(4)])
