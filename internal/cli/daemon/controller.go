@@ -198,7 +198,9 @@ func (p *controllerProcess) openStoreAndServe(ctx context.Context) error {
 	}
 	select {
 	case <-p.member.Ready():
-		return p.useStore(ctx, p.member.NewClient(), store.Options{WatchClient: p.member.NewWatchClient(), Peers: p.member, QuotaBytes: p.options.quotaBytes}, serve)
+		return p.useStore(ctx, p.member.NewClient(), store.Options{
+			WatchClient: p.member.NewWatchClient(), ReadLocalKey: p.member.ReadLocalKey, Peers: p.member, QuotaBytes: p.options.quotaBytes,
+		}, serve)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

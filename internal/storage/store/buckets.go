@@ -4,15 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/curiocloud/hoptrace/internal/storage/inventory/table"
-	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
 	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
 )
 
@@ -74,23 +71,19 @@ func (b *bucketSource) ReadBuckets(ctx context.Context, ids ...table.BucketID) (
 			uncachedIndexes = append(uncachedIndexes, index)
 		}
 	}
-	for indexes := range slices.Chunk(uncachedIndexes, kv.MaxNestedOperationCount) {
-		reads := make([]clientv3.Op, len(indexes))
-		for readIndex, index := range indexes {
-			reads[readIndex] = clientv3.OpGet(layout.FormatBucketKey(b.generation, ids[index]), kv.AtRevision(b.revision)...)
+	keys := make([]string, len(uncachedIndexes))
+	for keyIndex, index := range uncachedIndexes {
+		keys[keyIndex] = layout.FormatBucketKey(b.generation, ids[index])
+	}
+	values, err := b.store.ReadValues(ctx, b.revision, keys)
+	if err != nil {
+		return nil, fmt.Errorf("read the inventory: %w", err)
+	}
+	for keyIndex, index := range uncachedIndexes {
+		if buckets[index], err = layout.Decompress(values[keyIndex]); err != nil {
+			return nil, err
 		}
-		response, err := b.store.Read(ctx, reads...)
-		if err != nil {
-			return nil, fmt.Errorf("read the inventory: %w", err)
-		}
-		for readIndex, index := range indexes {
-			bucket, err := layout.Decompress(kv.GetValue(response.Responses[readIndex]))
-			if err != nil {
-				return nil, err
-			}
-			buckets[index] = bucket
-			b.store.buckets.addBucket(ids[index], &cachedBucket{bucket, b.version})
-		}
+		b.store.buckets.addBucket(ids[index], &cachedBucket{buckets[index], b.version})
 	}
 	return buckets, nil
 }

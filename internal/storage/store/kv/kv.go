@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
@@ -58,6 +59,8 @@ type Options struct {
 	WatchClient etcdserverpb.WatchClient
 	// Converter may be nil. A store of an earlier format then gives ErrUnsupportedFormat.
 	Converter Converter
+	// ReadLocalKey, unless it is nil, reads one key of the in-process member without the layers of a request.
+	ReadLocalKey func(ctx context.Context, key []byte, revision int64) (*mvccpb.KeyValue, error)
 	// Peers defaults to the endpoints of the client.
 	Peers Peers
 	// QuotaBytes defaults to the size at which etcd refuses writes, which also limits it. It stands for that size if etcd reports none.
@@ -81,6 +84,7 @@ type DB struct {
 	quotaBytes       int64
 	getLimitBytes    func() int64
 	getDeniedStatus  func(endpoint string) *clientv3.StatusResponse
+	readLocalKey     func(ctx context.Context, key []byte, revision int64) (*mvccpb.KeyValue, error)
 	// readSlots has capacity maxReadCount.
 	readSlots chan struct{}
 
@@ -101,7 +105,8 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*DB, e
 	db := &DB{
 		logger: logger, router: router, peers: cmp.Or[Peers](options.Peers, endpointPeers{router}), damageLog: rate.Sometimes{Interval: time.Second},
 		converter: options.Converter, quotaBytes: options.QuotaBytes, getLimitBytes: options.GetLimitBytes, getDeniedStatus: options.GetDeniedStatus,
-		readSlots: make(chan struct{}, maxReadCount), outage: make(chan struct{}),
+		readLocalKey: options.ReadLocalKey,
+		readSlots:    make(chan struct{}, maxReadCount), outage: make(chan struct{}),
 	}
 	if err := db.probe(ctx); err != nil {
 		db.Close()
