@@ -19,11 +19,7 @@ var ErrDamaged = errors.New("the stored data is damaged")
 // LostValue replaces a value of which no copy passes its checksum. No decoder accepts it. As an ActiveValue it has version 1.
 const LostValue = "\x00\x00\x00\x00\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00no intact copy"
 
-var checksumTable = crc64.MakeTable(crc64.ECMA)
-
-func computeChecksum(key, value []byte) uint64 {
-	return crc64.Update(crc64.Checksum(key, checksumTable), checksumTable, value)
-}
+func computeChecksum(key, value []byte) uint64 { return updateCRC(updateCRC(0, key), value) }
 
 // AppendChecksum returns the stored form of value. It does not modify value.
 func AppendChecksum(key, value []byte) []byte {
