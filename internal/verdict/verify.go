@@ -41,13 +41,20 @@ func VerifyPremises(claimed *pb.Verdict, evidence *pb.Evidence) (unrecorded []pr
 	if !analysis.Applies(fact.ExactVerdicts) {
 		return listUnrecordedPremises(analysis, claimed), checkFormat2Verdict(analysis, claimed, computed)
 	}
-	if proto.Equal(claimed, computed) {
+	if haveSameEncoding(claimed, computed) || proto.Equal(claimed, computed) {
 		return nil, nil
 	}
 	if claimedText, computedText := describeOutcome(claimed), describeOutcome(computed); claimedText != computedText {
 		return nil, fmt.Errorf("%w: the verdict says %s, the evidence gives %s", ErrUnsupported, claimedText, computedText)
 	}
 	return nil, fmt.Errorf("%w: both give %s, but the counts, the path or other details differ", ErrUnsupported, describeOutcome(computed))
+}
+
+// haveSameEncoding implies proto.Equal, which takes twice the time.
+func haveSameEncoding(left, right *pb.Verdict) bool {
+	leftBytes, leftErr := proto.Marshal(left)
+	rightBytes, rightErr := proto.Marshal(right)
+	return leftErr == nil && rightErr == nil && string(leftBytes) == string(rightBytes)
 }
 
 // CountUnusedIDs returns, for each grant of evidence, how many of its last IDs are proven unused.
