@@ -16,34 +16,39 @@ const (
 	minGCPercent      = 40
 	maxGCPercent      = 300
 	heapCheckInterval = 200 * time.Millisecond
+	// A controller's headroom is controllerScanFactor times the bytes that a collection scans, or the allocations of 1.5 s.
+	controllerScanFactor   = 3
+	maxControllerGCPercent = 200
 )
 
-// chooseCollectorGCPercent returns the GOGC for a live heap of liveBytes, in steps of 10. A released backlog triples a
+// heapUsage is the state of the heap. liveBytes and scannedBytes are those of the last collection.
+type heapUsage struct{ liveBytes, scannedBytes, allocatedBytesPerSecond uint64 }
+
+// chooseCollectorGCPercent returns the GOGC for heap, in steps of 10. A released backlog triples a
 // collector's live heap for some seconds, and the default would double that again.
-func chooseCollectorGCPercent(liveBytes, allocatedBytesPerSecond uint64) int {
-	goalBytes := min(max(liveBytes+headroomSeconds*allocatedBytesPerSecond, minHeapGoalBytes), maxHeapGoalBytes)
-	return min(max(int(10*goalBytes/max(liveBytes, 1))*10-100, minGCPercent), maxGCPercent)
+func chooseCollectorGCPercent(heap heapUsage) int {
+	goalBytes := min(max(heap.liveBytes+headroomSeconds*heap.allocatedBytesPerSecond, minHeapGoalBytes), maxHeapGoalBytes)
+	return min(max(int(10*goalBytes/max(heap.liveBytes, 1))*10-100, minGCPercent), maxGCPercent)
 }
 
-// chooseControllerGCPercent spends memory on fewer collections only if the default would collect about once a second.
-// See journal/trace-log.md.
-func chooseControllerGCPercent(liveBytes, allocatedBytesPerSecond uint64) int {
-	if allocatedBytesPerSecond > liveBytes*2/3 {
-		return 200
-	}
-	return 100
+// chooseControllerGCPercent returns a GOGC, in steps of 10, whose headroom follows the work of a collection. That does not
+// grow with the bytes that have no pointers, such as those of an import in etcd's log. See journal/controller-heap.md.
+func chooseControllerGCPercent(heap heapUsage) int {
+	// A heap of mostly pointers still only doubles, unless it allocates fast.
+	headroomBytes := max(min(controllerScanFactor*heap.scannedBytes, heap.liveBytes), heap.allocatedBytesPerSecond*3/2)
+	return max(int(min(10*headroomBytes/max(heap.liveBytes, 1)*10, maxControllerGCPercent)), minGCPercent)
 }
 
 // adaptGCPercent sets GOGC until ctx ends, unless the environment sets it.
-func adaptGCPercent(ctx context.Context, choosePercent func(liveBytes, allocatedBytesPerSecond uint64) int) error {
+func adaptGCPercent(ctx context.Context, choosePercent func(heapUsage) int) error {
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}
 	ticker := time.NewTicker(heapCheckInterval)
 	defer ticker.Stop()
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
 	// recentBytes is a moving sum of the allocations of about a second.
-	var allocatedBytes, recentBytes uint64
+	var allocatedBytes, recentBytes, scannedBytes, cycleCount uint64
 	for currentPercent := 0; ; {
 		select {
 		case <-ctx.Done():
@@ -53,7 +58,11 @@ func adaptGCPercent(ctx context.Context, choosePercent func(liveBytes, allocated
 		metrics.Read(samples)
 		recentBytes += samples[1].Value.Uint64() - allocatedBytes - recentBytes/uint64(time.Second/heapCheckInterval)
 		allocatedBytes = samples[1].Value.Uint64()
-		if percent := choosePercent(samples[0].Value.Uint64(), recentBytes); percent != currentPercent {
+		if samples[3].Value.Uint64() != cycleCount { // Between collections, the metric also counts new objects.
+			scannedBytes, cycleCount = samples[2].Value.Uint64(), samples[3].Value.Uint64()
+		}
+		heap := heapUsage{liveBytes: samples[0].Value.Uint64(), scannedBytes: scannedBytes, allocatedBytesPerSecond: recentBytes}
+		if percent := choosePercent(heap); percent != currentPercent {
 			currentPercent = percent
 			debug.SetGCPercent(percent)
 		}
