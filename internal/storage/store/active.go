@@ -100,7 +100,7 @@ func (w *activeWatcher) load(ctx context.Context, snapshot *Snapshot) error {
 // also removes the heartbeats of expiredRunIDs.
 func (s *Store) PutHeartbeat(ctx context.Context, heartbeat *pb.ControllerHeartbeat, expiredRunIDs []uint64) error {
 	_, _, err := s.writeThroughLeader(ctx, &pb.WritePart{
-		Heartbeat:     &pb.BackupValue{Key: []byte(layout.FormatHeartbeatKey(heartbeat.GetRunId())), Value: []byte(layout.EncodeMessage(heartbeat))},
+		Heartbeat:     &pb.BackupValue{Key: []byte(layout.FormatHeartbeatKey(heartbeat.GetRunId())), Value: layout.EncodeMessageBytes(heartbeat)},
 		ExpiredRunIds: expiredRunIDs,
 	})
 	return err

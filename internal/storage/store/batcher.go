@@ -90,7 +90,9 @@ func newWrite(command *pb.StoredCommand, priority priority) (*write, error) {
 // newEntryPut returns the key and the put of a new entry.
 func newEntryPut(encodedBatch []byte) (string, clientv3.Op) {
 	key := layout.LogPrefix + layout.EncodeUint64(rand.Uint64())
-	return key, clientv3.OpPut(key, string(layout.CompressBatch(encodedBatch)))
+	put := clientv3.OpPut(key, "")
+	put.WithValueBytes(layout.CompressBatch(encodedBatch))
+	return key, put
 }
 
 // batcher is a paced group commit. A proposal costs each member a disk synchronization and several wake-ups, whatever

@@ -23,10 +23,10 @@ const (
 // writeParts stores parts in one transaction, with one entry of the log for all their commands. isStored is false if the
 // guard of any part had failed by revision.
 func (s *Store) writeParts(ctx context.Context, parts ...*pb.WritePart) (revision int64, isStored bool, err error) {
-	var commands []byte
+	var partCommands [][]byte
 	var operations []clientv3.Op
 	for _, part := range parts {
-		commands = append(commands, part.GetCommands()...)
+		partCommands = append(partCommands, part.GetCommands())
 		if heartbeat := part.GetHeartbeat(); heartbeat != nil {
 			operations = append(operations, clientv3.OpPut(string(heartbeat.GetKey()), string(heartbeat.GetValue())))
 		}
@@ -34,6 +34,7 @@ func (s *Store) writeParts(ctx context.Context, parts ...*pb.WritePart) (revisio
 			operations = append(operations, clientv3.OpDelete(layout.FormatHeartbeatKey(runID)))
 		}
 	}
+	commands := slices.Concat(partCommands...)
 	if len(commands) == 0 {
 		response, err := s.Transact(ctx, kv.InteractiveWrite, kv.NestOperations(operations)...)
 		if err != nil {

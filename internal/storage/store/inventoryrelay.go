@@ -95,7 +95,7 @@ func (s *Store) relayUpdates(ctx context.Context, part *pb.WritePart, updates []
 	ctx, cancel := context.WithTimeout(ctx, updateRelayTimeout)
 	defer cancel()
 	relay := s.relay.Load()
-	outcomes, err := relay.SendToLeader(ctx, []byte(layout.EncodeMessage(part)))
+	outcomes, err := relay.SendToLeader(ctx, layout.EncodeMessageBytes(part))
 	if err != nil && ctx.Err() == nil {
 		relay.updateRetryTime.Store(new(time.Now().Add(updateRelayRetryDelay)))
 	}

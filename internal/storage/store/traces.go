@@ -60,8 +60,8 @@ func (s *Store) CreateTrace(ctx context.Context, reserved ReservedTag, submissio
 	stored := submission.BuildStored()
 	stored.IdSuffix = uint32(reserved.idSuffix)
 	creation := &pb.StoredCreation{
-		Tag: uint64(tag), Trace: []byte(layout.EncodeMessage(stored)), WriteId: rand.Uint64(),
-		Active:          &pb.StoredActiveTrace{Plan: []byte(layout.EncodeMessage(submission.Plan)), Tenant: submission.Tenant, Submitter: submission.Submitter},
+		Tag: uint64(tag), Trace: layout.EncodeMessageBytes(stored), WriteId: rand.Uint64(),
+		Active:          &pb.StoredActiveTrace{Plan: layout.EncodeMessageBytes(submission.Plan), Tenant: submission.Tenant, Submitter: submission.Submitter},
 		IdempotencyHash: submission.Idempotency.keyHash, SubmissionId: submission.Idempotency.SubmissionID,
 	}
 	request, err := newWrite(&pb.StoredCommand{Content: &pb.StoredCommand_Creation{Creation: creation}}, creationPriority.forClass(submission.Plan))

@@ -196,7 +196,7 @@ func (s *Store) buildWrite(ctx context.Context, change *traceChange) (*write, er
 		if err := s.storeEvidence(ctx, change.tag, change.previous, change.verdict); err != nil {
 			return nil, err
 		}
-		change.addValue(layout.FormatTagKey(layout.VerdictPrefix, change.tag), []byte(layout.EncodeMessage(change.verdict)))
+		change.addValue(layout.FormatTagKey(layout.VerdictPrefix, change.tag), layout.EncodeMessageBytes(change.verdict))
 	}
 	priority := backgroundPriority
 	if !change.previous.State.GetDecided() {

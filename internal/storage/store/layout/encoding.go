@@ -50,12 +50,15 @@ func Decompress(data []byte) ([]byte, error) {
 
 // EncodeMessage encodes a message that has been encoded or decoded before, or whose strings are otherwise known to
 // be UTF-8. Invalid UTF-8 is the only cause of an encoding error.
-func EncodeMessage(message proto.Message) string {
+func EncodeMessage(message proto.Message) string { return string(EncodeMessageBytes(message)) }
+
+// EncodeMessageBytes is EncodeMessage without the copy into a string.
+func EncodeMessageBytes(message proto.Message) []byte {
 	encoded, err := proto.Marshal(message)
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: %v", message, err))
 	}
-	return string(encoded)
+	return encoded
 }
 
 // DecodeMessage decodes a stored value into message.
@@ -68,19 +71,20 @@ func DecodeMessage(data []byte, message proto.Message) error {
 
 // CompressMessage returns a Zstandard frame of the encoding of message.
 func CompressMessage(message proto.Message) ([]byte, error) {
-	encoded, err := proto.Marshal(message)
+	size, options := proto.Size(message), proto.MarshalOptions{UseCachedSize: true}
+	if size > maxUncompressedBytes {
+		encoded, err := options.Marshal(message)
+		return CompressBatch(encoded), err
+	}
+	// A frame of one raw block; see RFC 8878, 3.1.1.2.
+	header := zstd.Header{SingleSegment: true, HasFCS: true, FrameContentSize: uint64(size)}
+	frame, err := header.AppendTo(make([]byte, 0, zstd.HeaderMaxSize+size))
 	if err != nil {
 		return nil, err
 	}
-	if len(encoded) > maxUncompressedBytes {
-		return CompressBatch(encoded), nil
-	}
-	// A frame of one raw block; see RFC 8878, 3.1.1.2.
-	header := zstd.Header{SingleSegment: true, HasFCS: true, FrameContentSize: uint64(len(encoded))}
-	frame, err := header.AppendTo(make([]byte, 0, zstd.HeaderMaxSize+len(encoded)))
 	const lastBlockFlag = 1
-	blockHeader := len(encoded)<<3 | lastBlockFlag
-	return append(append(frame, byte(blockHeader), byte(blockHeader>>8), byte(blockHeader>>16)), encoded...), err
+	blockHeader := size<<3 | lastBlockFlag
+	return options.MarshalAppend(append(frame, byte(blockHeader), byte(blockHeader>>8), byte(blockHeader>>16)), message)
 }
 
 // CompressRawFrame compresses a result of CompressMessage that is not compressed, and returns any other frame unchanged.
