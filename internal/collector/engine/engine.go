@@ -133,8 +133,8 @@ func (e *Engine) RunIteration(hasMoreInput bool) (hasMoreWork bool) {
 func (e *Engine) advanceDrivers(work *driverWork, startTime, timeSlice time.Duration, hasMoreInput bool) {
 	now := e.config.Now
 	work.changed.moveTo(&work.loaded, func(d *driver) bool { return d.batchBytes > 0 })
-	work.changed.processFor(now, timeSlice, e.advanceDriver, e.finishDriver)
-	work.loaded.processFor(now, e.loop.computeBatchTimeSlice(now()-startTime, 2*timeSlice, hasMoreInput), e.advanceDriver, e.finishDriver)
+	work.changed.processFor(now, timeSlice, (*driver).advanceContained, e.finishDriver)
+	work.loaded.processFor(now, e.loop.computeBatchTimeSlice(now()-startTime, 2*timeSlice, hasMoreInput), (*driver).advanceContained, e.finishDriver)
 }
 
 // RequestProgress calls handle once, in this or a later iteration and on any goroutine. Its argument is nil if e does not

@@ -109,6 +109,8 @@ func (l *eventLoop) expireTimers(now time.Duration) {
 type workList[Item comparable] struct {
 	items   []Item
 	members map[Item]bool
+	// spare is the memory of the items that were processed last.
+	spare []Item
 }
 
 func (w *workList[Item]) add(item Item) {
@@ -154,13 +156,16 @@ func (w *workList[Item]) processFor(now func() time.Duration, maxDuration time.D
 		}
 		count += runInParallel(items[count:], prepare, func() bool { return now()-startTime < maxDuration })
 	}
-	w.items = append(make([]Item, 0, len(items)), items[count:]...)
+	w.items = w.spare
+	w.items = append(w.items, items[count:]...)
 	for _, item := range items[:count] {
 		delete(w.members, item)
 	}
 	for _, item := range items[:count] {
 		finish(item)
 	}
+	clear(items)
+	w.spare = items[:0]
 }
 
 // runInParallel handles the first items while hasTime, and returns their number. It uses one goroutine for each

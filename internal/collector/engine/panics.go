@@ -7,9 +7,10 @@ import (
 	"github.com/curiocloud/hoptrace/internal/storage/store/traceid"
 )
 
-// advanceDriver contains a panic of the tracer, if Config.ContainsPanics is set. Whatever state or report caused it would
+// advanceContained is advance, and contains a panic of the tracer, if Config.ContainsPanics is set. Whatever state or report caused it would
 // reach the next owner too, and so end every collector in turn.
-func (e *Engine) advanceDriver(d *driver) {
+func (d *driver) advanceContained() {
+	e := d.engine
 	if e.config.ContainsPanics {
 		defer func() {
 			if cause := recover(); cause != nil {

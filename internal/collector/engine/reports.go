@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"encoding/binary"
+	"io"
 	"slices"
 	"sync"
 
@@ -23,6 +25,7 @@ const (
 	eventIndexesField   protowire.Number = 7
 	flowIndexesField    protowire.Number = 8
 	flowCountsField     protowire.Number = 13
+	fingerprintsField   protowire.Number = 14
 )
 
 // Reports is a pb.AgentMessage whose batches stay encoded until their traces are advanced. Reading a backlog then
@@ -117,6 +120,7 @@ func (d *batchDecoder) decode(encoded []byte) (*pb.RecordBatch, error) {
 	*batch = pb.RecordBatch{
 		SequenceDeltas: batch.SequenceDeltas[:0], TimeDeltas: batch.TimeDeltas[:0], PacketIds: batch.PacketIds[:0],
 		Sizes: batch.Sizes[:0], EventIndexes: batch.EventIndexes[:0], FlowIndexes: batch.FlowIndexes[:0], FlowCounts: batch.FlowCounts[:0],
+		Fingerprints: batch.Fingerprints[:0],
 	}
 	d.otherFields = d.otherFields[:0]
 	err := visitFields(encoded, func(f field) error {
@@ -136,8 +140,10 @@ func (d *batchDecoder) decode(encoded []byte) (*pb.RecordBatch, error) {
 				return appendColumn(&batch.FlowIndexes, f.value, false)
 			case flowCountsField:
 				return appendColumn(&batch.FlowCounts, f.value, false)
+			case fingerprintsField:
+				return appendFixedColumn(&batch.Fingerprints, f.value)
 			}
-		} else if isColumn := f.number >= sequenceDeltasField && f.number <= flowIndexesField || f.number == flowCountsField; isColumn {
+		} else if isColumn(f.number) {
 			// An unpacked value keeps its position in its column.
 			return f.mergeInto(batch)
 		}
@@ -150,20 +156,43 @@ func (d *batchDecoder) decode(encoded []byte) (*pb.RecordBatch, error) {
 	return batch, proto.UnmarshalOptions{Merge: true}.Unmarshal(d.otherFields, batch)
 }
 
+func isColumn(number protowire.Number) bool {
+	return number >= sequenceDeltasField && number <= flowIndexesField || number == flowCountsField || number == fingerprintsField
+}
+
 // appendColumn appends the varints in packed to column.
 func appendColumn[Value uint32 | uint64 | int64](column *[]Value, packed []byte, isZigZag bool) error {
 	values := *column
-	for len(packed) > 0 {
-		value, size := uint64(packed[0]), 1
-		if value >= 0x80 {
-			if value, size = protowire.ConsumeVarint(packed); size < 0 {
+	for offset := 0; offset < len(packed); {
+		value := uint64(packed[offset])
+		switch offset++; {
+		case value < 0x80:
+		case offset < len(packed) && packed[offset] < 0x80:
+			value, offset = value&0x7F|uint64(packed[offset])<<7, offset+1
+		default:
+			var size int
+			if value, size = protowire.ConsumeVarint(packed[offset-1:]); size < 0 {
 				return protowire.ParseError(size)
 			}
+			offset += size - 1
 		}
 		if isZigZag {
 			value = uint64(protowire.DecodeZigZag(value))
 		}
-		values, packed = append(values, Value(value)), packed[size:]
+		values = append(values, Value(value))
+	}
+	*column = values
+	return nil
+}
+
+// appendFixedColumn appends the fixed32 values in packed to column.
+func appendFixedColumn(column *[]uint32, packed []byte) error {
+	if len(packed)%4 != 0 {
+		return io.ErrUnexpectedEOF
+	}
+	values := *column
+	for ; len(packed) > 0; packed = packed[4:] {
+		values = append(values, binary.LittleEndian.Uint32(packed))
 	}
 	*column = values
 	return nil

@@ -38,6 +38,8 @@ func FuzzDecodeReports(f *testing.F) {
 	f.Add([]byte{0x12, 7, 0x18, 5, 0x1a, 1, 6, 0x18, 7})                          // A column that is only partly packed.
 	f.Add([]byte{0x12, 18, 9, 1, 0, 0, 0, 0, 0, 0, 0, 9, 2, 0, 0, 0, 0, 0, 0, 0}) // Two tags.
 	f.Add([]byte{0x12, 3, 0x1a, 1, 0x80})                                         // A truncated varint.
+	f.Add([]byte{0x12, 11, 0x72, 4, 1, 2, 3, 4, 0x75, 5, 6, 7, 8})                // Fingerprints that are only partly packed.
+	f.Add([]byte{0x12, 5, 0x72, 3, 1, 2, 3})                                      // A truncated fingerprint.
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		expected := &pb.AgentMessage{}
 		expectedErr := proto.Unmarshal(encoded, expected)

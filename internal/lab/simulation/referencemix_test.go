@@ -13,7 +13,7 @@ const referenceDelays = "arming_delay.p50=1.5s arming_delay.p99=5s record_delay.
 
 const dropFault = "network-fault kind=drop id=loss flows=1 "
 
-// referenceFaults has the faults of scenarios/peak.yaml and a dead switch, on a flow over a, r1, r2, r3 and b.
+// referenceFaults has the faults of scenarios/peak.yaml, an overloaded gateway and a dead switch, on a flow over a, r1, r2, r3 and b.
 var referenceFaults = []struct{ name, denyRule, fault string }{
 	{name: "healthy"},
 	{name: "denied", denyRule: "deny_rule=deny-443"},
@@ -22,12 +22,16 @@ var referenceFaults = []struct{ name, denyRule, fault string }{
 	{name: "link-total", fault: dropFault + "switch_id=r2 on_link"},
 	{name: "link-partial", fault: dropFault + "switch_id=r2 on_link probability=0.3"},
 	{name: "link-rare", fault: dropFault + "switch_id=r2 on_link probability=0.02"},
+	{name: "gateway", fault: "network-fault kind=exhaust_queue id=overload switch_id=r2 flows=1,2147483649 queue=receive probability=0.35\n" +
+		"tracer-fault kind=lose_requests id=requests switches=r2 probability=0.05\ntracer-fault kind=lose_statuses id=statuses switches=r2 probability=0.05\n" +
+		"tracer-fault kind=lose_records id=records switches=r2 probability=0.05"},
 	{name: "dead-first-hop", fault: "tracer-fault kind=partition id=outage switches=a start=1s end=5m"},
 }
 
-// referenceSettings has the traffic and the trace settings of scenarios/peak.yaml, and the product's defaults.
+// referenceSettings has the traffic and the trace settings of scenarios/peak.yaml, those with replies, and the product's defaults.
 var referenceSettings = []struct{ name, flow, trace string }{
 	{"peak", "packets_per_second=12", "marks_per_second=10"},
+	{"incident", "packets_per_second=12 reply", "marks_per_second=10 trace_replies"},
 	{"defaults", "packets_per_second=100 reply", "marks_per_second=30 trace_replies"},
 }
 

@@ -194,6 +194,13 @@ func (s *summarizer) addSpanBalances(run *anchoredRun, missingCount int64) {
 }
 
 func hasRevisit(passages []passage) bool {
+	index := 1
+	for index < len(passages) && passages[index-1].packetID < passages[index].packetID {
+		index++
+	}
+	if index >= len(passages) {
+		return false
+	}
 	var seen packetset.Set
 	for index, current := range passages {
 		// Copies and fragments of one visit have one event.

@@ -24,9 +24,10 @@ type equalMarks struct {
 
 // checkFingerprints decides the marks that vanished on link by the rings of receiver, an epoch of its receiving switch.
 func (s *summarizer) checkFingerprints(link *suspectLink, receiver *Epoch) {
-	var classes []*equalMarks
-	byDepartures := map[packetClass]*equalMarks{}
-	for _, mark := range link.vanished {
+	classes := s.classes[:0]
+	// firstIndexes has the first of classes with each fingerprint. Few fingerprints have a second one.
+	firstIndexes := make(map[uint32]int, len(link.vanished))
+	for markIndex, mark := range link.vanished {
 		if mark.from.fingerprint == 0 {
 			continue
 		}
@@ -38,13 +39,24 @@ func (s *summarizer) checkFingerprints(link *suspectLink, receiver *Epoch) {
 			continue
 		}
 		departures := s.getDepartureClass(mark)
-		if byDepartures[departures] == nil {
-			byDepartures[departures] = &equalMarks{departures: departures, arrivals: s.getArrivalClass(link, receiver, mark)}
-			classes = append(classes, byDepartures[departures])
+		index, isKnown := firstIndexes[mark.from.fingerprint]
+		if !isKnown {
+			index, firstIndexes[mark.from.fingerprint] = len(classes), len(classes)
 		}
-		byDepartures[departures].marks = append(byDepartures[departures].marks, mark)
+		for index < len(classes) && classes[index].departures != departures {
+			index++
+		}
+		if index == len(classes) {
+			classes = append(classes, equalMarks{departures, s.getArrivalClass(link, receiver, mark), slices.Clip(link.vanished[markIndex : markIndex+1])})
+		} else {
+			classes[index].marks = append(classes[index].marks, mark)
+		}
 	}
-	for _, class := range classes {
+	// The pooled list must not keep the trace in memory.
+	defer clear(classes)
+	s.classes = classes
+	for index := range classes {
+		class := &classes[index]
 		slices.SortStableFunc(class.marks, func(left, right passage) int { return cmp.Compare(left.from.time, right.from.time) })
 		var ambiguous []passage
 		for _, mark := range class.marks {

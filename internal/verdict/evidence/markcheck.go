@@ -145,9 +145,11 @@ func (s *summarizer) findLastCrossing(link *suspectLink) {
 		isArrival := traits.getKind() == pb.EventKind_arrive && traits.fragmentOffset == 0
 		return isArrival && s.log.events[held.eventIndex].GetPeer() == link.senderID && s.getLoggingSwitchID(&held) == link.receiverID
 	}
-	for packetID, grant := range s.listPackets {
-		if s.getOrigin(grant).GetDirection() == link.direction && slices.ContainsFunc(s.packets[packetID], hasCrossed) {
-			link.lastCrossedID = max(link.lastCrossedID, packetID)
+	for _, granted := range slices.Backward(s.grantedRanges) {
+		for packetID := granted.end - 1; granted.direction == link.direction && packetID >= granted.first && packetID > link.lastCrossedID; packetID-- {
+			if slices.ContainsFunc(s.packets[packetID], hasCrossed) {
+				link.lastCrossedID = packetID
+			}
 		}
 	}
 }

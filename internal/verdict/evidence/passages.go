@@ -50,35 +50,39 @@ func computeDeficit(earlier, later passage) int64 {
 // collectPassages sets the passages and deliveries of each counter, and returns the marks that vanished on links.
 func (s *summarizer) collectPassages() (vanished []passage) {
 	s.passages, s.deliveries = resetLists(s.passages, len(s.log.counters.list)+1), resetLists(s.deliveries, len(s.log.counters.list)+1)
+	s.routes, s.routeSteps = slices.Grow(s.routes[:0], len(s.packets))[:len(s.packets)], s.routeSteps[:0]
+	clear(s.routes)
 	for packetID, grant := range s.listPackets {
 		records := s.packets[packetID]
 		var delivery *record
 		deliveryCount := 0
-		for index := range records {
-			from := &records[index]
-			traits := s.log.traits[from.eventIndex]
-			if traits.isDelivery && !from.isAtOtherPort && traits.fragmentOffset == 0 {
-				delivery, deliveryCount = from, deliveryCount+1
-			}
-			if !traits.carriesMark && traits.getKind() != pb.EventKind_arrive {
+		for _, step := range s.findRoute(packetID) {
+			from := &records[step.index]
+			if step.isDelivery {
+				if !from.isAtOtherPort {
+					delivery, deliveryCount = from, deliveryCount+1
+				}
 				continue
 			}
-			to, fromCount, toCount := s.findNextRecord(records, index)
-			if from.hasVanished = traits.carriesMark && toCount == 0 && !s.hasLaterSighting(records, index); from.hasVanished {
+			if from.hasVanished = step.hasVanished; from.hasVanished {
 				vanished = append(vanished, passage{from: from, packetID: packetID})
 			}
-			if toCount > fromCount {
+			if step.nextCount > step.ownCount {
 				s.imbalances[s.getOrigin(grant).GetDirection()].hasSurplus = true
 			}
 			if from.counterNumber != 0 {
-				s.passages[from.counterNumber] = append(s.passages[from.counterNumber], newPassage(from, to, fromCount, toCount, packetID))
+				passages := &s.passages[from.counterNumber]
+				*passages = append(*passages, passage{from: from, packetID: packetID})
+				(*passages)[len(*passages)-1].setNextRecord(&records[step.nextIndex], int(step.ownCount), int(step.nextCount))
 			}
 		}
 		switch first, direction := &records[0], s.getOrigin(grant).GetDirection(); {
 		case first.counterNumber != 0 && s.log.traits[first.eventIndex].rank == uint16(pb.EventKind_arrive):
 			// The counts of the path need not begin before the sample does.
 			if delivery != nil || !fact.IsPathSearch(grant) || len(s.deliveries[first.counterNumber]) > 0 {
-				s.deliveries[first.counterNumber] = append(s.deliveries[first.counterNumber], newPassage(first, delivery, 1, deliveryCount, packetID))
+				added := passage{from: first, packetID: packetID}
+				added.setNextRecord(delivery, 1, deliveryCount)
+				s.deliveries[first.counterNumber] = append(s.deliveries[first.counterNumber], added)
 			}
 		case !fact.IsPathSearch(grant) && !slices.Contains(s.uncountedDirections, direction):
 			s.uncountedDirections = append(s.uncountedDirections, direction)
@@ -86,21 +90,59 @@ func (s *summarizer) collectPassages() (vanished []passage) {
 	}
 	for _, passages := range slices.Concat(s.passages, s.deliveries) {
 		// IDs ascend with time, except across origins and around loops.
-		if !slices.IsSortedFunc(passages, comparePassages) {
-			slices.SortStableFunc(passages, comparePassages)
+		for index := 1; index < len(passages); index++ {
+			if comparePassages(passages[index], passages[index-1]) < 0 {
+				slices.SortStableFunc(passages, comparePassages)
+				break
+			}
 		}
 	}
 	return vanished
 }
 
-func newPassage(from, to *record, fromCount, toCount, packetID int) passage {
-	created := passage{from: from, packetID: packetID}
-	if toCount >= fromCount && to.counterNumber != 0 {
-		if created.anyCopy = to; toCount == 1 {
-			created.to = to
+// routeStep relates the record at index of a packet to those at the next point, with the results of findNextRecord. If
+// isDelivery is set, it delivers the first byte instead.
+type routeStep struct {
+	index, nextIndex, ownCount, nextCount uint16
+	hasVanished, isDelivery               bool
+}
+
+// findRoute returns a step for each arrive, marked leave and delivery of packetID. Without copies they depend only on its shape.
+func (s *summarizer) findRoute(packetID int) []routeStep {
+	records, route := s.packets[packetID], &s.routes[s.shapes[packetID]]
+	hasCopies := records[0].hasCopies
+	if route.end > 0 && !hasCopies {
+		return s.routeSteps[route.start:route.end]
+	}
+	start := len(s.routeSteps)
+	for index := range records {
+		switch traits := s.log.traits[records[index].eventIndex]; {
+		case traits.carriesMark || traits.getKind() == pb.EventKind_arrive:
+			nextIndex, ownCount, nextCount := s.findNextRecord(records, index)
+			s.routeSteps = append(s.routeSteps, routeStep{
+				index: uint16(index), nextIndex: uint16(nextIndex), ownCount: uint16(ownCount), nextCount: uint16(nextCount),
+				hasVanished: traits.carriesMark && nextCount == 0 && !s.hasLaterSighting(records, index),
+			})
+		case traits.isDelivery && traits.fragmentOffset == 0:
+			s.routeSteps = append(s.routeSteps, routeStep{index: uint16(index), isDelivery: true})
 		}
 	}
-	return created
+	if !hasCopies {
+		*route = packetRoute{start, len(s.routeSteps)}
+	}
+	return s.routeSteps[start:]
+}
+
+// packetRoute is a range of routeSteps. end is 0 until it is known.
+type packetRoute struct{ start, end int }
+
+// setNextRecord takes next, one of nextCount records at the point after that of the ownCount copies of p.from.
+func (p *passage) setNextRecord(next *record, ownCount, nextCount int) {
+	if nextCount >= ownCount && next.counterNumber != 0 {
+		if p.anyCopy = next; nextCount == 1 {
+			p.to = next
+		}
+	}
 }
 
 func comparePassages(left, right passage) int {
@@ -116,9 +158,9 @@ func resetLists(lists [][]passage, count int) [][]passage {
 	return lists
 }
 
-// findNextRecord returns a record of the same bytes at the point after that of records[index]: the leave after an
+// findNextRecord returns the index of a record of the same bytes at the point after that of records[index]: the leave after an
 // arrive, or the next hop's arrive after a leave. It also counts the copies at both points.
-func (s *summarizer) findNextRecord(records []record, index int) (next *record, ownCount, nextCount int) {
+func (s *summarizer) findNextRecord(records []record, index int) (nextIndex, ownCount, nextCount int) {
 	from, own := &records[index], s.log.traits[records[index].eventIndex]
 	nextRank := own.rank + 1
 	if own.getKind() == pb.EventKind_leave {
@@ -130,15 +172,15 @@ func (s *summarizer) findNextRecord(records []record, index int) (next *record, 
 	for ; index < len(records); index++ {
 		switch other := s.log.traits[records[index].eventIndex]; {
 		case other.rank > nextRank:
-			return next, ownCount, nextCount
+			return nextIndex, ownCount, nextCount
 		case other.fragmentOffset != own.fragmentOffset || (from.hasCopies && !s.isOnSameBranch(from, &records[index])):
 		case other.rank == own.rank:
 			ownCount++
 		case other.rank == nextRank:
-			next, nextCount = &records[index], nextCount+1
+			nextIndex, nextCount = index, nextCount+1
 		}
 	}
-	return next, ownCount, nextCount
+	return nextIndex, ownCount, nextCount
 }
 
 // hasLaterSighting reports whether a later hop logged the first byte of records[index].

@@ -50,7 +50,8 @@ func (s *summarizer) listQueueVisits(entry *record) (visits []queueVisit) {
 		}
 		held := &records[index]
 		visit := queueVisit{isDropped: s.findDroppingSwitch(records, index) != ""}
-		if next, _, nextCount := s.findNextRecord(records, index); nextCount > 0 && s.log.traits[next.eventIndex].getKind() != pb.EventKind_error {
+		nextIndex, _, nextCount := s.findNextRecord(records, index)
+		if next := &records[nextIndex]; nextCount > 0 && s.log.traits[next.eventIndex].getKind() != pb.EventKind_error {
 			visit = queueVisit{key: queueKey{held.epochIndex, next.epochIndex, s.log.events[next.eventIndex].GetPeer()}}
 			if _, found := firstDelays[visit.key]; !found {
 				firstDelays[visit.key] = next.time - held.time

@@ -110,8 +110,8 @@ func (s *summarizer) hasQueuedPredecessor(packetID int, entry *record) bool {
 		if index < 0 {
 			continue
 		}
-		next, _, nextCount := s.findNextRecord(records, index)
-		switch {
+		nextIndex, _, nextCount := s.findNextRecord(records, index)
+		switch next := &records[nextIndex]; {
 		case nextCount == 0 || s.log.traits[next.eventIndex].getKind() == pb.EventKind_error:
 		case next.epochIndex == entry.epochIndex:
 			if next.time > entry.time {

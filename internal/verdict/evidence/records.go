@@ -57,10 +57,18 @@ type packetTable struct {
 	packets [][]record
 	storage []record
 	counts  []int
+	// permutation and unsorted belong to sortRecords.
+	permutation []int
+	unsorted    []record
 	// shapes is indexed by packet ID. See numberShapes.
 	shapes []int
 	// passages and deliveries are indexed by counter number.
 	passages, deliveries [][]passage
+	// routes is indexed by shape, and refers to routeSteps. See findRoute.
+	routes     []packetRoute
+	routeSteps []routeStep
+	// classes belongs to checkFingerprints.
+	classes []equalMarks
 	// countChanges are the parts of the balances with path scope, for the timeline.
 	countChanges []countChange
 	// These hold the latest results of listCopyRuns, listAnchors and groupPackets.
@@ -106,7 +114,7 @@ func (l *Log) sortByPacket() *packetTable {
 	for _, records := range table.packets {
 		for index := 1; index < len(records); index++ {
 			if l.traits[records[index-1].eventIndex].rank >= l.traits[records[index].eventIndex].rank {
-				slices.SortFunc(records, l.compareRecords)
+				l.sortRecords(records, table)
 				break
 			}
 		}
@@ -115,7 +123,27 @@ func (l *Log) sortByPacket() *packetTable {
 	return table
 }
 
-func (l *Log) compareRecords(left, right record) int {
+// sortRecords sorts the records of one packet. Replies pass the hops in the reverse order of the runs, so it first tries
+// the permutation that sorted the previous packet.
+func (l *Log) sortRecords(records []record, table *packetTable) {
+	fits := len(table.permutation) == len(records)
+	for index := 1; index < len(records) && fits; index++ {
+		fits = l.traits[records[table.permutation[index-1]].eventIndex].rank < l.traits[records[table.permutation[index]].eventIndex].rank
+	}
+	if !fits {
+		table.permutation = table.permutation[:0]
+		for index := range records {
+			table.permutation = append(table.permutation, index)
+		}
+		slices.SortFunc(table.permutation, func(left, right int) int { return l.compareRecords(&records[left], &records[right]) })
+	}
+	table.unsorted = append(table.unsorted[:0], records...)
+	for index, unsortedIndex := range table.permutation {
+		records[index] = table.unsorted[unsortedIndex]
+	}
+}
+
+func (l *Log) compareRecords(left, right *record) int {
 	if order := cmp.Compare(l.traits[left.eventIndex].rank, l.traits[right.eventIndex].rank); order != 0 {
 		return order
 	}

@@ -212,7 +212,7 @@ func (s *summarizer) listOwnEndpoints() ownEndpoints {
 			own.selectors, own.servers[selector.Destination.Addr()] = append(own.selectors, selector), true
 		}
 	}
-	isSeen := make([]bool, len(s.log.tuples))
+	isSeen, isTraced := make([]bool, len(s.log.tuples)), make([]bool, len(s.log.tuples))
 	for packetID, grant := range s.listPackets {
 		if s.getOrigin(grant).GetDirection() != pb.Direction_forward {
 			continue
@@ -233,8 +233,8 @@ func (s *summarizer) listOwnEndpoints() ownEndpoints {
 					own.firstDeliveryTimes[port] = held.time
 				}
 			}
-			if traits.isDelivery && traits.getHopIndex() < nextHopIndex {
-				own.tracedReplies[tuple.Reverse().Selector()] = true
+			if traits.isDelivery && traits.getHopIndex() < nextHopIndex && !isTraced[held.flowIndex] {
+				isTraced[held.flowIndex], own.tracedReplies[tuple.Reverse().Selector()] = true, true
 			}
 		}
 	}

@@ -49,10 +49,12 @@ func haveSameShape(left, right []record) bool {
 func (s *summarizer) checkShapes(check func(packetID int, grant *pb.Grant) (isDone bool)) {
 	// doneDirections has a bit for each direction, by shape.
 	doneDirections := make([]uint8, len(s.packets))
-	for packetID, grant := range s.listPackets {
-		shape, bit := s.shapes[packetID], uint8(1)<<s.getOrigin(grant).GetDirection()
-		if doneDirections[shape]&bit == 0 && check(packetID, grant) {
-			doneDirections[shape] |= bit
+	for _, granted := range s.grantedRanges {
+		bit := uint8(1) << granted.direction
+		for packetID := granted.first; packetID < granted.end; packetID++ {
+			if shape := s.shapes[packetID]; doneDirections[shape]&bit == 0 && len(s.packets[packetID]) > 0 && check(packetID, granted.grant) {
+				doneDirections[shape] |= bit
+			}
 		}
 	}
 }

@@ -111,3 +111,20 @@ func TestSummaryByShapesEqualsThatOfEveryPacket(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordsAreSortedWhateverThePreviousPermutation(t *testing.T) {
+	for seed := range uint64(100) {
+		log, _ := buildRandomLog(t, seed)
+		random, table := rand.New(rand.NewPCG(seed, 2)), log.sortByPacket()
+		for packetID, expected := range table.packets {
+			actual := slices.Clone(expected)
+			if slices.Reverse(actual); random.IntN(4) == 0 {
+				random.Shuffle(len(actual), func(left, right int) { actual[left], actual[right] = actual[right], actual[left] })
+			}
+			log.sortRecords(actual, table)
+			if isSorted := slices.IsSortedFunc(actual, func(left, right record) int { return log.compareRecords(&left, &right) }); !isSorted || !slices.Equal(actual, expected) {
+				t.Fatalf("seed %d: packet %d has the records %v, expected %v", seed, packetID, actual, expected)
+			}
+		}
+	}
+}

@@ -19,6 +19,8 @@ type summarizer struct {
 	*packetTable
 	evidence *pb.Evidence
 	prover   *proof.Prover
+	// grantedRanges are in the order of the grants.
+	grantedRanges []grantedRange
 	// corruptHashes has, for each flow of the log, its hash if a hop reported corrupt marks with it. It is nil if
 	// no hop reported any.
 	corruptHashes []uint32
@@ -52,6 +54,7 @@ func (l *Log) summarizeTable(table *packetTable, evidence *pb.Evidence) *proof.P
 	}
 	l.matchEqualMarks()
 	s := summarizer{log: l, packetTable: table, evidence: evidence, flowIndexes: map[uint16]uint32{}}
+	s.findGrantedRanges()
 	s.addEpochs()
 	s.nameAddressHolders()
 	s.withholdCompleteness()
@@ -80,12 +83,35 @@ func (l *Log) summarizeTable(table *packetTable, evidence *pb.Evidence) *proof.P
 	return s.prover
 }
 
-// listPackets yields the ID of each granted packet that has records, but not too many, and its grant.
-func (s *summarizer) listPackets(yield func(int, *pb.Grant) bool) {
+// grantedRange is the packet IDs from first up to end, which the sampler of grant marked.
+type grantedRange struct {
+	first, end int
+	grant      *pb.Grant
+	direction  pb.Direction
+}
+
+// findGrantedRanges sets s.grantedRanges to the granted packets that have records, but not too many.
+func (s *summarizer) findGrantedRanges() {
 	for _, grant := range s.evidence.GetGrants() {
 		first := int(grant.GetPacketIds().GetFirst())
 		for packetID := first; packetID < min(first+int(grant.GetPacketIds().GetCount()), len(s.packets)); packetID++ {
-			if count := len(s.packets[packetID]); count > 0 && count <= maxPacketRecordCount && s.isMarkedUnder(packetID, grant) && !yield(packetID, grant) {
+			if count := len(s.packets[packetID]); count == 0 || count > maxPacketRecordCount || !s.isMarkedUnder(packetID, grant) {
+				continue
+			}
+			if last := len(s.grantedRanges) - 1; last >= 0 && s.grantedRanges[last].grant == grant && s.grantedRanges[last].end == packetID {
+				s.grantedRanges[last].end++
+			} else {
+				s.grantedRanges = append(s.grantedRanges, grantedRange{packetID, packetID + 1, grant, s.getOrigin(grant).GetDirection()})
+			}
+		}
+	}
+}
+
+// listPackets yields the ID and the grant of each packet of s.grantedRanges whose records have not been removed since.
+func (s *summarizer) listPackets(yield func(int, *pb.Grant) bool) {
+	for _, granted := range s.grantedRanges {
+		for packetID := granted.first; packetID < granted.end; packetID++ {
+			if len(s.packets[packetID]) > 0 && !yield(packetID, granted.grant) {
 				return
 			}
 		}
@@ -109,10 +135,14 @@ func (s *summarizer) getOrigin(grant *pb.Grant) *pb.Origin {
 
 func (s *summarizer) getClock(held *record) fact.Clock { return s.log.epochs[held.epochIndex].clock }
 
-// Seal returns a copy of evidence, which Summarize completed, for storing: with the sequence numbers of its records
-// and without what does not concern the trace.
+// Seal returns evidence, which Summarize completed, for storing: with the sequence numbers of its records, without what
+// does not concern the trace, and sharing nothing with the log. evidence must not be used afterwards.
 func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
+	// These lists are the largest, and belong to evidence alone.
+	trails, flows, balances, periods := evidence.Trails, evidence.Flows, evidence.Balances, evidence.MarkPeriods
+	evidence.Trails, evidence.Flows, evidence.Balances, evidence.MarkPeriods = nil, nil, nil, nil
 	sealed := proto.CloneOf(evidence)
+	sealed.Trails, sealed.Flows, sealed.Balances, sealed.MarkPeriods = trails, flows, balances, periods
 	usedHashes := map[uint32]bool{0: true}
 	newIndexes := map[uint32]uint32{}
 	for _, stepGroup := range sealed.GetTrails() {

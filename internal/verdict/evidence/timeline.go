@@ -28,6 +28,9 @@ func (s *summarizer) addMarkPeriods() {
 	// lastMarkTimes has the order of the evidence's periods.
 	var lastMarkTimes []int64
 	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
+		if !slices.ContainsFunc(s.grantedRanges, func(granted grantedRange) bool { return granted.direction == direction }) {
+			continue
+		}
 		listMarkTimes := func(yield func(int, int64) bool) {
 			for packetID, grant := range s.listPackets {
 				if s.getOrigin(grant).GetDirection() != direction {
