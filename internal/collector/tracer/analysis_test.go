@@ -28,3 +28,17 @@ func TestReportsOfALossyLinkAreAnalyzedTogether(t *testing.T) {
 		})
 	}
 }
+
+func TestSummaryIsRepeatedOnlyIfTheInventoryContradictsIt(t *testing.T) {
+	for owner, isConfirmed := range map[pb.AddressOwner]bool{pb.AddressOwner_owned_by_port: true, pb.AddressOwner_owned_by_other_nic: false} {
+		n := newNetwork(t, true)
+		n.plan.Destinations, n.addressOwner = nil, owner
+		n.run()
+		if isHealthy := describe(n.verdict) == "no_loss"; isHealthy != isConfirmed {
+			t.Errorf("%s: verdict = %q, expected no_loss only at the owner's port", owner, describe(n.verdict))
+		}
+		if isFirstSummary := n.evidence.GetCloseTime() == int64(n.analysisTimes[0]); isFirstSummary != isConfirmed {
+			t.Errorf("%s: analyses at %v and evidence of %d ns, expected that of the first only at the owner's port", owner, n.analysisTimes, n.evidence.GetCloseTime())
+		}
+	}
+}

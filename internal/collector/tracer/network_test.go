@@ -1,6 +1,7 @@
 package tracer_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -83,6 +84,8 @@ type network struct {
 	analysisTimes []time.Duration
 	// lookupTimes has the times at which it asked for the switch of the NIC.
 	lookupTimes []time.Duration
+	// addressOwner, if set, replaces owned_by_port as the answer of the inventory.
+	addressOwner pb.AddressOwner
 }
 
 // getOutage counts a switch as down after a minute.
@@ -285,7 +288,7 @@ func (n *network) advance() {
 	if len(actions.OwnerLookups) > 0 {
 		n.AfterFunc(2*messageDelay, func() {
 			for _, entry := range actions.OwnerLookups {
-				entry.Owner = pb.AddressOwner_owned_by_port
+				entry.Owner = cmp.Or(n.addressOwner, pb.AddressOwner_owned_by_port)
 			}
 			n.tracer.HandleOwners(n.now, actions.OwnerLookups)
 			n.advance()

@@ -123,6 +123,7 @@ func (t *Tracer) conclude(summary *proof.Prover) bool {
 		t.analyzer.analyze(summary)
 	}
 	t.lookUpOwners()
+	summary = t.reuseSummary(summary)
 	isSettled, cause := !t.replies.awaitsReplyCounters() && t.isSettled(), t.termination.stopCause
 	t.wakeAt(t.termination.closeTime + timing.pathTimeout)
 	if !t.termination.isSettled {

@@ -191,7 +191,7 @@ func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.Hop
 	if s.hasUnsupportedProtocol {
 		status = newProtocolRefusal(status)
 	}
-	status = t.refuseProbesInStatus(status)
+	status, t.ownerLookup.summary = t.refuseProbesInStatus(status), nil
 	revision := t.log.GetCompactRevision()
 	if err := t.log.AddStatus(switchID, status, now); err != nil {
 		return err

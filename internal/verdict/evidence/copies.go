@@ -184,7 +184,7 @@ func (s *summarizer) relateToDestination(held *record, destination *pb.Destinati
 		return
 	}
 	if held.isAtDestinationPort = slices.Contains(destination.GetPorts(), event.GetPeer()); !held.isAtDestinationPort {
-		owner, _ := s.log.Owners.findOwner(portAddress{event.GetPeer(), s.log.tuples[held.flowIndex].Destination})
+		owner, _ := s.log.Owners.findOwner(portAddress{event.GetPeer(), s.log.tuples[held.flowIndex].Destination}, false)
 		held.isAtDestinationPort = owner == pb.AddressOwner_owned_by_port
 	}
 	// A VM that has sent a packet at this port runs here, whatever the inventory says.

@@ -94,7 +94,7 @@ func (s *summarizer) isAtDestination(records []record, held *record, senders map
 	if !isDivergent && (senders[key] || (mayLeaveCloud && s.isKnownOutside(key.address))) {
 		return true
 	}
-	switch owner, isKnown := s.log.Owners.findOwner(key); {
+	switch owner, isKnown := s.log.Owners.findOwner(key, !isDivergent); {
 	case owner == pb.AddressOwner_owned_by_port:
 		return true
 	case isDivergent || owner == pb.AddressOwner_owned_by_other_nic:

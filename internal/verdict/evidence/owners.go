@@ -14,22 +14,25 @@ type Owners struct {
 	// IsProvisional makes Summarize take a port without an answer for the right one. It must be false for a verdict.
 	IsProvisional bool
 	answers       map[portAddress]pb.AddressOwner
-	// questions are those that the latest summary lacked an answer to.
+	// questions are those that the latest summary lacked an answer to. A value is set if it presumed the port to be right.
 	questions map[portAddress]bool
 }
 
-// AddAnswers adds the owners of entries.
-func (o *Owners) AddAnswers(entries []*pb.PortAddress) {
+// AddAnswers adds the owners of entries, and reports whether they only confirm what the latest summary has presumed.
+func (o *Owners) AddAnswers(entries []*pb.PortAddress) (confirmsSummary bool) {
 	if o.answers == nil {
 		o.answers = map[portAddress]pb.AddressOwner{}
 	}
+	confirmsSummary = o.IsProvisional && len(o.questions) < maxQuestionCount
 	for _, entry := range entries {
 		if address, err := netip.ParseAddr(entry.GetAddress()); err == nil {
 			key := portAddress{entry.GetPort(), address}
 			o.answers[key] = entry.GetOwner()
+			confirmsSummary = confirmsSummary && o.questions[key] && entry.GetOwner() == pb.AddressOwner_owned_by_port
 			delete(o.questions, key)
 		}
 	}
+	return confirmsSummary
 }
 
 // HasQuestions reports whether ListQuestions returns any.
@@ -43,13 +46,14 @@ func (o *Owners) ListQuestions() (entries []*pb.PortAddress) {
 	return entries
 }
 
-// findOwner returns the answer for key, or notes the question.
-func (o *Owners) findOwner(key portAddress) (owner pb.AddressOwner, isKnown bool) {
+// findOwner returns the answer for key, or notes the question. isPresumed is set if the caller takes the port to be right without one.
+func (o *Owners) findOwner(key portAddress, isPresumed bool) (owner pb.AddressOwner, isKnown bool) {
 	if owner, isKnown = o.answers[key]; !isKnown && len(o.questions) < maxQuestionCount {
 		if o.questions == nil {
 			o.questions = map[portAddress]bool{}
 		}
-		o.questions[key] = true
+		wasPresumed, wasAsked := o.questions[key]
+		o.questions[key] = isPresumed && (wasPresumed || !wasAsked)
 	}
 	return owner, isKnown
 }
