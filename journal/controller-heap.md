@@ -37,6 +37,20 @@ Across those, decoding protobuf is 11%, allocation 11% and system calls 12%.
 | A CRC-64 without the 16 KiB frame of `crc64.Update` | Not measured alone. That frame caused the stack growth that a profile attributed |
 | Fewer copies of values and batches | Not measured alone |
 
+## All together
+
+The same workload at 65 traces a second, with both versions at the same time on the same 4 cores. It is one pair of runs, and the cores are of three periods of 16 s.
+
+| | before | after |
+|---|---|---|
+| controllers, cores | 0.589, 0.577, 0.611 | 0.588, 0.607, 0.591 |
+| collectors, which are the same program, cores | 0.507, 0.476, 0.467 | 0.518, 0.501, 0.493 |
+| controllers' peak memory, MiB | 1,486 | 1,144 |
+| their memory from 70 s on, MiB | 1,046 to 1,120 | 999 to 1,039 |
+
+**The CPU time did not change measurably** at this rate; the profiles predict 4% less. At 130 traces a second, one after the other, the peaks were 1,491 and 1,146 MiB. Other work disturbed the first
+of those runs, so their CPU times are not comparable. The encoded traces gain in proportion to the active traces, which are five times as many at full size. That, and the acknowledgement time, were not measured.
+
 ## What did not help
 
 | attempt | result |
