@@ -36,7 +36,6 @@ type visitID struct {
 
 // visitMatch is the leave that the arrival of a visit is matched to.
 type visitMatch struct {
-	key                    linkKey
 	leave                  timedRecord
 	isCertain              bool
 	isVisiting, isResolved bool
@@ -51,16 +50,16 @@ func (l *Log) matchEqualMarks() {
 	// A packet in a loop passes a link again sooner than the clocks can tell, and the times may then make an arrival follow its own leave.
 	for _, match := range []matchFunction{matchInOrder, matchByPosition} {
 		matches := map[visitID]*visitMatch{}
-		for key, packets := range byKey {
-			l.matchByPeer(key, packets, match, matches)
+		for _, packets := range byKey {
+			l.matchByPeer(packets, match, matches)
 		}
-		l.join.cyclicKeys = map[linkKey]bool{}
+		l.join.hasCycle = false
 		for _, run := range l.runs {
 			for index := range run.records {
 				l.resolveVisit(visitID{l.epochs[run.epochIndex], run.records[index].visitNumber}, matches)
 			}
 		}
-		if len(l.join.cyclicKeys) == 0 {
+		if !l.join.hasCycle {
 			break
 		}
 	}
@@ -94,7 +93,7 @@ func (l *Log) resolveVisit(id visitID, matches map[visitID]*visitMatch) {
 		return
 	}
 	if match.isVisiting {
-		l.join.cyclicKeys[match.key] = true
+		l.join.hasCycle = true
 		return
 	}
 	match.isVisiting = true
@@ -148,7 +147,7 @@ func (l *Log) collectEqualPackets() map[linkKey]equalPackets {
 
 // matchByPeer adds to matches the arrivals at each switch, matched with the leaves to it. A switch to which none was sent has taken
 // over the address of the first.
-func (l *Log) matchByPeer(key linkKey, packets equalPackets, match matchFunction, matches map[visitID]*visitMatch) {
+func (l *Log) matchByPeer(packets equalPackets, match matchFunction, matches map[visitID]*visitMatch) {
 	if len(packets.leaves) == 0 {
 		return
 	}
@@ -168,7 +167,7 @@ func (l *Log) matchByPeer(key linkKey, packets equalPackets, match matchFunction
 		leaves := leavesByPeer[peer]
 		indexes, isCertain := match(leaves, arrivals)
 		for index, arrival := range arrivals {
-			matches[visitID{arrival.epoch, arrival.visitNumber}] = &visitMatch{key: key, leave: leaves[indexes[index]], isCertain: isCertain}
+			matches[visitID{arrival.epoch, arrival.visitNumber}] = &visitMatch{leave: leaves[indexes[index]], isCertain: isCertain}
 		}
 	}
 }

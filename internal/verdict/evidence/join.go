@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"cmp"
-	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -79,8 +78,8 @@ type joinState struct {
 	inboundLeaves map[linkKey][]compactLeave
 	// hasEqualMarks is set if a key has several leaves.
 	hasEqualMarks bool
-	// cyclicKeys has the keys whose arrivals could not be matched, because records are missing in a loop.
-	cyclicKeys map[linkKey]bool
+	// hasCycle is set if some arrivals could not be matched, because records are missing in a loop.
+	hasCycle bool
 	// hasStaleHopIndexes is set once the table of events had no space for a corrected hop index.
 	hasStaleHopIndexes bool
 	// isDecided is set once no verdict can rest on further records.
@@ -269,8 +268,7 @@ func (v *epochVisits) contradicts(watermark *pb.Watermark) bool {
 // listUnjoinedArrivals returns the keys of the visits that have joined no leave, or possibly the wrong one.
 func (l *Log) listUnjoinedArrivals() map[linkKey]bool {
 	keys := map[linkKey]bool{}
-	maps.Copy(keys, l.join.cyclicKeys)
-	if l.join.hasStaleHopIndexes {
+	if l.join.hasCycle || l.join.hasStaleHopIndexes {
 		for key := range l.join.leaves {
 			keys[key] = true
 		}

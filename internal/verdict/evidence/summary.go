@@ -42,6 +42,7 @@ type summarizer struct {
 // be set. The result shares messages with the log, so it must be cloned before the log changes. It returns
 // a Prover for evidence.
 func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
+	l.matchEqualMarks()
 	table := l.sortByPacket()
 	defer packetTables.Put(table)
 	return l.summarizeTable(table, evidence)
@@ -52,7 +53,6 @@ func (l *Log) summarizeTable(table *packetTable, evidence *pb.Evidence) *proof.P
 	if evidence.ReplyCoverage == nil && slices.ContainsFunc(evidence.GetOrigins(), func(origin *pb.Origin) bool { return origin.GetDirection() == pb.Direction_reply }) {
 		evidence.ReplyCoverage = &pb.ReplyCoverage{}
 	}
-	l.matchEqualMarks()
 	s := summarizer{log: l, packetTable: table, evidence: evidence, flowIndexes: map[uint16]uint32{}}
 	s.findGrantedRanges()
 	s.addEpochs()
