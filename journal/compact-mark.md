@@ -37,6 +37,7 @@ healthy paths, or the rounds would have to be so frequent that they cost more th
 | A reply is followed once its request is claimed | The reply to a single query left before the claim: inconclusive in every run | A sampler that waits for that very tuple watches the connection from the delivery |
 | A visit joins only its sender's leave | A restart of a middle hop left the next hop's visits unjoined: `no_loss` in 0 of 8 runs, against 8 on Geneve | After a restart, a packet that has no equal joins the leave of the hop before: 6 of 8 |
 | The nearest leave in time gives a visit its hop index | A packet in a routing loop passes a link again within the clocks' uncertainty. A healthy link was named in 8 of 8 runs. | Equal marks are matched across hop indexes, and by position if the times would make an arrival follow its own leave |
+| A further arrival should wait until its sender's records are complete | 7 of 3,000 schedules failed instead of 2, one with a healthy link. The wrong link that it was to fix came from a summary that sorted the records before it matched them. | Not kept; the matching comes first again |
 
 A false mark on a packet that equals a marked one cannot be told from it at the receiver. Only a query of the sender's ring for every delivered mark could, so it is an assumption.
 

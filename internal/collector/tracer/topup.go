@@ -72,7 +72,8 @@ func (g *grantPlanner) topUpIDs(grants []*pb.Grant, takers []*origin) []*pb.Gran
 	}
 	reserveCount := packetCap / lateReserveDivisor
 	// The last few IDs would otherwise go to the forward sampler once the replies have ended, after a pause that spoils its sample.
-	isLastRound := !isForwardRunning && gateways == nil && forwardBudget == 0 && freeCount <= reserveCount
+	isLastRound := !isForwardRunning && gateways == nil && forwardBudget == 0 && freeCount <= reserveCount && len(g.newOrigins) == 0 &&
+		!g.hasOrigin(func(o *origin) bool { return o.isReply() && !o.isUnusedPrediction() && !o.hasMatched })
 	if !isDue && !isLastRound {
 		return grants
 	}
