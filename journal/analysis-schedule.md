@@ -59,8 +59,49 @@ One collector at 68 traces/s of `peak`, on 4 busy cores, took 6.9 ms a trace aft
 | Decoding and storing records | 9% |
 | Garbage collection | 7% |
 
-No part is a quarter, so the target needs fewer records and messages: summaries of healthy runs from the agents, and releases that wait for another message to the same switch. A healthy trace to
-a load balancer is also summarized twice, because the inventory is asked about its ports only after the first summary.
+No part is a quarter, so the target needs fewer records and messages: summaries of healthy runs from the agents, and releases that wait for another message to the same switch.
+
+## Less work for each packet, and confirmed summaries
+
+The engine's CPU time in `BenchmarkReferenceTrace` with the mix of `peak`, from `perf`, as a ratio to the rest of the simulation, because the machine was busy. Three alternating runs each.
+
+| step | one direction | with replies |
+|---|---|---|
+| Before | 0.258, 0.269, 0.277 | 0.314, 0.323, 0.325 |
+| Next records once for each shape, replies sorted by the previous permutation, granted packets listed once, fewer copies | 0.229, 0.232, 0.237 | 0.255, 0.257, 0.265 |
+| And no second summary after an answer that confirms the presumed owner of a port | 0.214, 0.218, 0.226 | 0.264, 0.264, 0.264 |
+
+The parts of the first step were not timed alone. The second gains nothing with replies, which prove the port themselves. Every one-way trace of the benchmark needs the lookup, and by its paths about 40% of those of `peak` do.
+Of 5,000 schedules each, `--situation any` went from 81.191% conclusive to 81.198%, and `--compact-links` from 71.065% to 71.059%: one trace each way. The same two seeds of each failed before and after.
+
+Both versions as collectors of one cluster, `peak` at a scale of 0.16, 25 traces/s each, three seeds, unscored:
+
+| version | ms a trace | KiB allocated |
+|---|---|---|
+| Before | 9.05, 8.36, 8.41 | 503, 490, 462 |
+| After | 8.33, 7.87, 8.45 | 448, 447, 431 |
+
+That is 5% on average, and near the noise. **The target of 2.5 ms is missed by a factor of three.** One collector at 75 traces/s took 7.5 ms under two profilers:
+
+| part, after these steps | share |
+|---|---|
+| Summaries, analyses and verdicts | 19% |
+| Reading and writing connections, of which system calls are 6% | 16% |
+| Other work of `Advance` | 15% |
+| Dials and handshakes | 15% |
+| Garbage collection | 8% |
+| Decoding and storing records | 7% |
+| Go's scheduler and monitor thread | 3% |
+
+I had expected wake-ups and system calls to matter most. The other work of `Advance` is spread over the first access to each session and epoch, from which I infer cache misses: fewer advances would help, and faster ones would not.
+These were calculated from the profile and not built:
+
+| change | gain |
+|---|---|
+| No full advance in the idle seconds of a healthy trace | 2% |
+| Releases that wait up to 200 ms for another message to the switch | 1 to 2% |
+| A P-256 key exchange: 120 to 134 µs against 148 to 170 | under 1% |
+| No repeated sign of loss once the collector has fetched | under 1% |
 
 ## Components
 

@@ -55,6 +55,9 @@ With one collector throttled to a quarter of a core as the bottleneck, and 500 o
 
 Short iterations cost a third of the throughput there, and fewer messages did not win it back. They apply only while an interactive trace runs.
 
+A later run of each, with 600 offered a second and a collector that was stopped for 30 ms of every 40, gave 224 verdicts a second beside interactive traces and 297 without. The collector used 0.16 and 0.24 cores,
+so a verdict cost no more, and the loss is unused CPU time. The limit of running batch traces fell to about 480, and short slices may also run on fewer threads. Those two causes were not separated.
+
 ## Wrong guesses
 
 - **Queue priorities would be enough.** They did little while the controllers' core was full: 3 x 128 pending submissions kept it so, and Raft waits in the same run queue as they do.
