@@ -28,7 +28,7 @@ The Linux programs already matched each drop of a qdisc to its flow counter, so 
 ## In the verdict
 
 Such a site is in `loss_sites`, with `unmarked_packet_count` and a `packet_count` of 0. The sites still sum to `lost_count`, and incidents and filters work unchanged.
-JSON omits the 0, which broke five checks of `audit/` that indexed it. A list of its own would have left `dropped` without a site.
+JSON omits the 0, so the checks of `audit/` that indexed it had to change. A list of its own would have left `dropped` without a site.
 
 ## Results
 
@@ -41,6 +41,17 @@ Two Linux 7.3 hosts on plain VXLAN with default offloads, and one forward trace 
 | UDP, 5,000 packets a second | None | 0 | 0 of 174,988 | | `no_loss` |
 | The same | The link loses 0.01% | 12 | 12 of 179,367 | 4 | The link |
 | The same | A shaper at the NIC drops 0.04% | 72 | 70 of 178,535 | 70 | The host, `queue_full` |
+
+In the simulation, `unmarked_loss` gives a busy flow a rare loss, and delays, duplicates or false marks that resemble one.
+
+| schedules | hops named | links named | still `unsampled_loss` | wrong sites of unmarked packets |
+|---|---|---|---|---|
+| 8,000 | 275 | 139 | 539 | 0 |
+| 4,000 with `--compact-links` | 107 | 52 | 181 | 0 |
+
+The directions that stay unproven were not classified. Three in ten of the injected losses are at a hop that logs no reason, and every schedule has other faults too.
+These runs, 20,000 schedules of `--situation any` (half with compact links) and 5,000 of `rare_loss` had 15 failures, each of which also fails without this proof.
+The first version of the situation named only 9 sites in 1,000 schedules, because its samples were large enough to meet the loss.
 
 **A default trace missed the 0.01% in both flows,** and gave `no_loss`. It sampled 6 s, in which the counts showed 1 packet, and a proof is sought only from 3 on.
 A listing for any deficit would find such a loss, and cost up to 5 s for each healthy trace whose packets are reordered.

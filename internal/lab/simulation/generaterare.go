@@ -7,12 +7,14 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
 )
 
-// addUnmarkedLoss gives a flow with up to 40 packets for each mark a rare loss, or faults that look like one to its counts, or both.
+// addUnmarkedLoss gives a flow with 50 packets for each mark a rare loss, or faults that look like one to its counts, or both.
 func (g *generator) addUnmarkedLoss(f *Flow, trace *Trace) {
-	f.Pattern, f.PacketsPerSecond = choose(g, traffic.Steady, traffic.Poisson), 80
-	g.editTraces(f, func(edited *Trace) { edited.Probe, edited.MarksPerSecond = false, choose(g, 2.0, 4) })
-	senderID, probability := g.drawPathSwitchID(f), choose(g, 0.01, 0.03)
-	if g.drawChance(0.6) {
+	f.Pattern, f.PacketsPerSecond = choose(g, traffic.Steady, traffic.Poisson), 100
+	g.editTraces(f, func(edited *Trace) {
+		edited.Probe, edited.PacketCap, edited.MarksPerSecond, edited.Window, edited.Deadline = false, choose[uint32](g, 12, 20), 2, 15*time.Second, 90*time.Second
+	})
+	senderID, probability := g.drawPathSwitchID(f), choose(g, 0.01, 0.02)
+	if g.drawChance(0.7) {
 		g.injectIntoBothDirections(f, choose(g, senderID, g.drawPathSwitchID(f)), g.drawDrop(probability))
 	}
 	for range choose(g, 0, 1, 2) {
