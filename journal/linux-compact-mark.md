@@ -45,10 +45,37 @@ The VXLAN underlay segments every buffer, and the Geneve one passes them whole.
 | Tracing | 4.2 (3.4 to 4.8) | 156 (103 to 165) | 18.3 (12.7 to 18.7) | 46 (39 to 68) |
 
 **The goal of 2% is missed:** in the median round, tracing cost 26% on VXLAN (37% in an earlier run) and 16% on Geneve, on a path that the CPU limits. The split's own share is below this noise. Most of the
-delay comes without any split, from the counter and the fingerprint of each segment at the receiver: the median write took 74 µs after one mark and 71 µs with marks, against 47 µs. That path is the one to shorten next.
+delay comes without any split: the median write took 74 µs after one mark and 71 µs with marks, against 47 µs.
+
+### Where the time goes
+
+The guess was the receiver's counter and fingerprint for each segment. That is about half. `perf record -g` on the thread that writes 32 KB, with the range of three alternating runs:
+
+| share of the samples | before | after |
+|---|---|---|
+| The underlay's ingress program | 11.8 to 13.4% | 9.6 to 10.4% |
+| All of the agent's tc programs but the probe filter | 14.3 to 15.8% | 12.5 to 13.2% |
+| The same for writes of 64 bytes | 8.9 to 10.1% | 7.7 to 8.9% |
+| The two transmit tracepoints | 11.1 to 17.6% | 10.4 to 13.7% |
+
+Half of the tracepoints' time is the kernel's dispatch. They run for each segment that the router sends, once for each agent on the machine, and unrelated tests had agents running too.
+Idle agents therefore cost 12 to 23% of the throughput. With receive offload on the underlay interface, a buffer already is one ring entry: the ingress program had 1.6% of the samples,
+and iperf3 6.6 Gbit/s (5.8 to 6.8) without agents, 5.5 (5.3 to 5.5) with idle ones and 4.9 (4.7 to 5.1) traced. Joining entries in the program was not built, because it would help only a host without that offload.
+
+| change, each on top of the previous ones | `BenchmarkClassifiers`, fingerprinted flow, two runs | kept |
+|---|---|---|
+| None | 340, 369 ns | |
+| Skip the empty table of foreign addresses | 354, 389 ns | No |
+| The tc programs read headers in place, without `bpf_skb_load_bytes` | 248, 248 ns | Yes |
+| The tracepoints copy all headers at once ([patch](experiments/tracepoint-header-copy.patch)) | Not covered. Their reads fell from 0.7 to 0.3% of the samples. | No: 470,000 steps of the verifier on 6.1, against 226,000 |
+| A hash is one expression | 234, 264 ns | Yes: it is less code |
+
+From guest to guest the gain is below the noise. In three alternating rounds, traced iperf3 had 3.4 to 3.7 Gbit/s before and 3.5 to 3.7 after, against 5.1 to 5.5 without agents, and the p99 of a write
+was 126 to 148 µs before and 150 to 195 µs after, against 88 to 101. The goal is still missed. The next step is to measure with a kernel for each host, and then to attach the tracepoints for less of the time.
 
 ## Open
 
+- The segments of a split buffer hold up to 44 more entries until they leave. A queue that goes from half full to full in that time drops as many more packets.
 - The fragments of a datagram arrive as separate compact visits. A host that reassembles them keeps one slot, and the others become gaps.
 - Physical NICs, and the depth of the transmit recursion over a VLAN on a bond, are not tested.
 - In a bridge that stands in for the macvlan interface, the host's own bridge rules see the segments.

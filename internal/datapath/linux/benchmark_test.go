@@ -47,13 +47,21 @@ type cost map[string]float64
 // hosts run on one kernel and also see the guest's transmission, so a packet passes 16 tracepoint programs where two
 // machines would run 6.
 func BenchmarkPath(b *testing.B) {
-	requireLinuxHost(b, "iperf3", "ping")
+	requireLinuxHost(b, "iperf3", "ping", "ethtool")
 	b.Run("Geneve", func(b *testing.B) {
 		measureModes(b, startPair(b), offMode, emptyMode, idleMode, unarmedMode, otherFlowMode, countingMode, tracingMode)
 	})
 	// Here each mark is compact, and the underlay segments every buffer.
 	b.Run("VXLAN", func(b *testing.B) {
 		measureModes(b, buildOverlay(b, overlayConfig{}).getEnds(), offMode, idleMode, countingMode, tracingMode)
+	})
+	// The receiver joins the segments before its programs run, as the driver of a physical NIC does. A veth interface does that only
+	// if its peer has no segmentation offload.
+	b.Run("VXLANWithReceiveOffload", func(b *testing.B) {
+		o := buildOverlay(b, overlayConfig{})
+		runCommands(b, o.router, "ethtool --offload uplink1 tso off")
+		runCommands(b, o.hosts[1].Namespace, "ethtool --offload eth0 gro on")
+		measureModes(b, o.getEnds(), offMode, idleMode, countingMode, tracingMode)
 	})
 }
 

@@ -185,6 +185,15 @@ func (b *Builder) Copy(target, source Memory) {
 	}
 }
 
+// CopyUnaligned fills target, which is on the stack, from the bytes that begin at source, which is not.
+func (b *Builder) CopyUnaligned(target, source Memory) {
+	sourceBase, instructions := source.pointer.locate(temporaryRegisters[2:])
+	b.emit(instructions...)
+	for _, word := range target.ListWords() {
+		b.Set(word, newMemory(copyRegister(sourceBase), source.offset+word.offset-target.offset, word.layout))
+	}
+}
+
 func (b *Builder) applyAtomic(operation asm.AtomicOp, target Memory, source Operand) {
 	base := b.evaluateOperands(target, source)
 	instruction := operation.Mem(base, asm.R1, target.getAccessSize(), int16(target.offset))

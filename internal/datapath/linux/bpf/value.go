@@ -128,6 +128,13 @@ func (v Value) Or(other Operand) Value { return v.combine(asm.Or, other) }
 // Xor returns v ^ other.
 func (v Value) Xor(other Operand) Value { return v.combine(asm.Xor, other) }
 
+// XorShiftRight returns v ^ v >> bitCount, and evaluates v once.
+func (v Value) XorShiftRight(bitCount int) Value {
+	return Value{evaluate: func(registers []asm.Register) asm.Instructions {
+		return append(v.evaluate(registers), asm.Mov.Reg(registers[1], registers[0]), asm.RSh.Imm(registers[1], int32(bitCount)), asm.Xor.Reg(registers[0], registers[1]))
+	}}
+}
+
 // SwapBigEndian converts the low byteCount bytes of v between big-endian and host byte order.
 func (v Value) SwapBigEndian(byteCount int) Value {
 	return v.apply(func(register asm.Register) asm.Instruction { return asm.HostTo(asm.BE, register, getSize(byteCount)) })

@@ -96,11 +96,8 @@ func (a assembler) setOuterLifetime(p *parser, event bpf.Memory, lifetime bpf.Va
 
 // hashPacket returns the compactKey.PacketHash of event. Fingerprints alone would collide on a busy gateway.
 func (a assembler) hashPacket(event bpf.Memory) bpf.Memory {
-	state := a.Save(getScope(event).ShiftLeft(32).Or(event.Field("Fingerprint")))
-	a.mixWord(state, bpf.Constant(0))
-	a.mixBytes(state, event.Field("Source"))
-	a.mixBytes(state, event.Field("Destination"))
-	return state
+	state := mixWord(getScope(event).ShiftLeft(32).Or(event.Field("Fingerprint")), bpf.Constant(0))
+	return a.Save(mixBytes(state, event.Field("Source"), event.Field("Destination")))
 }
 
 func (a assembler) makeCompactKey(switchHash, packetHash bpf.Operand) bpf.Memory {

@@ -25,7 +25,7 @@ func (a assembler) buildTunnelEgress() {
 	a.reportPathUse()
 	a.Block(func(done bpf.Label) {
 		a.JumpIf(done, bpf.Not(a.isFollowed(a.getSocketMark())))
-		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
+		event, p := bpf.DeclareZero[Event](a.Builder), a.newClassifierParser(done)
 		found := a.findSlot(event, a.getSocketMark(), done)
 		p.parseFrame(event)
 		a.countPackets(p, event, bpf.Context(), bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
@@ -105,7 +105,7 @@ func (a assembler) buildEgress(isUnderlay bool) {
 				a.skipUntracedFrame(a.peekInPlace, bpf.Constant(0), interfaceIndex, done)
 			}
 		})
-		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
+		event, p := bpf.DeclareZero[Event](a.Builder), a.newClassifierParser(done)
 		var headerOffset, optionOffset bpf.Memory
 		if isUnderlay {
 			headerOffset, optionOffset = p.parseTunnel(a.getGlobals(), event, "Destination")

@@ -15,17 +15,19 @@ const (
 	tcpDataFlag = 1 << 8
 )
 
-// mixWord is one step of the hash function of package fingerprint.
-func (a assembler) mixWord(state bpf.Memory, word bpf.Operand) {
-	a.Set(state, state.Xor(word).Multiply(bpf.Constant(uint64(fingerprint.Multiplier))))
-	a.Set(state, state.Xor(state.ShiftRight(32)))
+// mixWord is one step of the hash function of package fingerprint. As one expression, a hash keeps its state in a register.
+func mixWord(state bpf.Value, word bpf.Operand) bpf.Value {
+	return state.Xor(word).Multiply(bpf.Constant(uint64(fingerprint.Multiplier))).XorShiftRight(32)
 }
 
-// mixBytes mixes data, which is aligned to 8 bytes, into state as little-endian words.
-func (a assembler) mixBytes(state, data bpf.Memory) {
-	for _, word := range data.ListWords() {
-		a.mixWord(state, word.LittleEndian())
+// mixBytes mixes each of fields, which are aligned to 8 bytes, into state as little-endian words.
+func mixBytes(state bpf.Value, fields ...bpf.Memory) bpf.Value {
+	for _, field := range fields {
+		for _, word := range field.ListWords() {
+			state = mixWord(state, word.LittleEndian())
+		}
 	}
+	return state
 }
 
 // setFingerprint sets the Fingerprint of event, which p has parsed last and whose packets are counted, to the result of
@@ -78,13 +80,8 @@ func (a assembler) setFingerprint(p *parser, event bpf.Memory) {
 			})
 			readPayload(bpf.Constant(fingerprint.OpaquePayloadSize), 0, 0)
 		})
-		state := a.Save(bpf.Constant(uint64(fingerprint.Multiplier)))
-		for _, data := range []bpf.Memory{event.Field("Source"), event.Field("Destination"), hashed} {
-			a.mixBytes(state, data)
-		}
-		a.mixWord(state, lastWord)
-		a.mixWord(state, bpf.Constant(0))
-		a.Set(event.Field("Fingerprint"), state.Add(sequence))
+		state := mixBytes(bpf.Constant(uint64(fingerprint.Multiplier)), event.Field("Source"), event.Field("Destination"), hashed)
+		a.Set(event.Field("Fingerprint"), mixWord(mixWord(state, lastWord), bpf.Constant(0)).Add(sequence))
 	})
 }
 

@@ -96,11 +96,8 @@ func (a assembler) requireScope(event bpf.Memory, uncovered bpf.Label) {
 func (a assembler) appendFingerprint(event bpf.Memory) {
 	a.Block(func(end bpf.Label) {
 		a.requireScope(event, end)
-		linkKey := a.Save(bpf.Constant(uint64(fingerprint.Multiplier)))
-		for _, name := range []string{"Peer", "Source", "Destination"} {
-			a.mixBytes(linkKey, event.Field(name))
-		}
-		a.mixWord(linkKey, event.Field("IsLeaving").ShiftLeft(32).Or(event.Field("Network")))
+		state := mixBytes(bpf.Constant(uint64(fingerprint.Multiplier)), event.Field("Peer"), event.Field("Source"), event.Field("Destination"))
+		linkKey := a.Save(mixWord(state, event.Field("IsLeaving").ShiftLeft(32).Or(event.Field("Network"))))
 		rate := bpf.LookupNumber[linkRate](a.Builder, a.tables.linkRates, linkKey.Mask(linkRateCount-1), end)
 		ring, nextTime := a.Save(bpf.Constant(highRateRing)), rate.Field("NextTime")
 		// The time of the previous entry spares a second reading of the clock.

@@ -27,6 +27,8 @@ const (
 	fragmentOffsetMask = 0x1FFF
 	// maxExtensionCount bounds the IPv6 extension headers of a packet that can be marked or counted.
 	maxExtensionCount = 4
+	// maxParserOffset exceeds the size of two IP headers with that many, and of all other headers of a tunnel packet.
+	maxParserOffset = 1<<15 - 1
 )
 
 // The headers as they are on the wire.
@@ -90,13 +92,27 @@ func newParser(b *bpf.Builder, failure bpf.Label, copyBytes func(target bpf.Memo
 	return p
 }
 
-// newClassifierParser returns a parser for the packet of a tc program.
-func newClassifierParser(b *bpf.Builder, failure bpf.Label) *parser {
-	return newParser(b, failure, func(target bpf.Memory, offset, size bpf.Value, missing bpf.Label) {
-		b.Block(func(bpf.Label) {
-			b.JumpIf(missing, b.Call(asm.FnSkbLoadBytes, bpf.Context(), offset, target.Address(), size).IsNot(0))
+// newClassifierParser returns a parser for the packet of a tc program. It calls a helper only for a header outside the linear part.
+func (a assembler) newClassifierParser(failure bpf.Label) *parser {
+	p := newParser(a.Builder, failure, func(target bpf.Memory, offset, size bpf.Value, missing bpf.Label) {
+		a.Block(func(bpf.Label) {
+			a.JumpIf(missing, a.Call(asm.FnSkbLoadBytes, bpf.Context(), offset, target.Address(), size).IsNot(0))
 		})
 	})
+	// On the stack, the verifier would follow each value of an offset that is added to a pointer.
+	p.offset = bpf.LookupNumber[uint64](a.Builder, a.tables.parserOffsets, bpf.Constant(0), failure)
+	a.Clear(p.offset)
+	readByHelper := p.read
+	p.read = func(target bpf.Memory, offset bpf.Value) {
+		a.Block(func(end bpf.Label) {
+			a.Block(func(paged bpf.Label) {
+				a.CopyUnaligned(target, a.peekInPlace(offset.Mask(maxParserOffset), target.Size(), paged))
+				a.Jump(end)
+			})
+			readByHelper(target, offset)
+		})
+	}
+	return p
 }
 
 func readHeader[Header any](p *parser) bpf.Memory {

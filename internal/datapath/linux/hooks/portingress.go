@@ -23,7 +23,7 @@ func (a assembler) buildPortIngress() {
 	a.clearForeignSlot()
 	a.Block(func(done bpf.Label) {
 		a.skipUntracedFrame(a.peekInPlace, bpf.Constant(0), bpf.SocketBuffer("InterfaceIndex").Value, done)
-		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
+		event, p := bpf.DeclareZero[Event](a.Builder), a.newClassifierParser(done)
 		p.parseFrame(event)
 		a.countPackets(p, event, bpf.Context(), bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
 		a.Set(event.Field("PortIndex"), bpf.SocketBuffer("InterfaceIndex"))
@@ -35,7 +35,6 @@ func (a assembler) buildPortIngress() {
 		a.Block(func(unmarked bpf.Label) {
 			a.JumpIf(unmarked, a.getGlobal("SamplerCount").Is(0))
 			a.hideFromVerifier(event)
-			a.hideFromVerifier(p.offset)
 			a.markPacket(p, event, a.chooseSampler(event, unmarked), unmarked)
 			a.Jump(done)
 		})

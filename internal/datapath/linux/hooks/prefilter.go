@@ -72,7 +72,6 @@ func (a assembler) getPointUseCount(point bpf.Memory) bpf.Memory {
 }
 
 // peeker returns the first of the size bytes at offset of a packet, or jumps to unknown if its linear part lacks them.
-// offset is that of an Ethernet header.
 type peeker func(offset bpf.Value, size int, unknown bpf.Label) bpf.Memory
 
 // peekInPlace is the peeker of a tc program.

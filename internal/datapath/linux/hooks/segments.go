@@ -132,7 +132,7 @@ func (a assembler) restoreSlot() {
 	a.Block(func(done bpf.Label) {
 		state := a.findSegmentState(done)
 		a.JumpIf(done, state.Field("PendingCount").Is(0))
-		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
+		event, p := bpf.DeclareZero[Event](a.Builder), a.newClassifierParser(done)
 		p.parseFrame(event)
 		a.JumpIf(done, event.Field("Protocol").IsNot(unix.IPPROTO_TCP))
 		p.countSegments(event, bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"), func(bpf.Memory) {})

@@ -42,7 +42,7 @@ type tables struct {
 	// ringEntries has the entries of each ring of fingerprints in turn.
 	fingerprintScopes, ringEntries *ebpf.Map
 	// These have values for each CPU.
-	matches, options, transmissions, linkRates, segmentStates *ebpf.Map
+	matches, options, transmissions, linkRates, segmentStates, parserOffsets *ebpf.Map
 
 	// These are the memory of globals, samplers and ringEntries. Go accesses what changes there atomically.
 	shared            *globals
@@ -80,6 +80,7 @@ func (h *Hooks) createTables(config Config) (err error) {
 		requests:          create(describeTable[requestKey, uint64]("requests", ebpf.LRUHash, maxRequestCount, 0)),
 		compactKeys:       create(describeTable[compactKey, compactKeyUse]("compact_keys", ebpf.Hash, maxCompactKeyCount, onDemand)),
 		segmentStates:     create(describeTable[uint32, segmentState]("segments", ebpf.PerCPUArray, 1, 0)),
+		parserOffsets:     create(describeTable[uint32, uint64]("offsets", ebpf.PerCPUArray, 1, 0)),
 		shapes:            create(describeTable[uint32, portShapes]("shapes", ebpf.Hash, maxInterfaceCount, onDemand)),
 		buckets:           create(describeTable[bucketKey, bucket]("buckets", ebpf.Hash, maxSamplerCount, onDemand)),
 		samplers:          create(describeTable[uint32, sampler]("samplers", ebpf.Array, maxSamplerCount, unix.BPF_F_MMAPABLE)),

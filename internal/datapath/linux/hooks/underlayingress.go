@@ -14,7 +14,7 @@ func (a assembler) buildUnderlayIngress() {
 	a.clearForeignSlot()
 	a.Block(func(done bpf.Label) {
 		a.skipUntracedTunnelPacket(a.peekInPlace, done)
-		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
+		event, p := bpf.DeclareZero[Event](a.Builder), a.newClassifierParser(done)
 		headerOffset, optionOffset := p.parseTunnel(a.getGlobals(), event, "Source")
 		p.parseFrame(event)
 		a.countPackets(p, event, bpf.Context(), bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
@@ -81,7 +81,7 @@ func isProbe(encoded bpf.Memory) bpf.Condition {
 func (a assembler) buildProbeFilter() {
 	a.Block(func(done bpf.Label) {
 		a.skipTunnelPacketWithoutMark(a.peekInPlace, done, func(bpf.Memory, bpf.Memory) { a.Jump(done) })
-		event, p := bpf.DeclareZero[Event](a.Builder), newClassifierParser(a.Builder, done)
+		event, p := bpf.DeclareZero[Event](a.Builder), a.newClassifierParser(done)
 		_, optionOffset := p.parseTunnel(a.getGlobals(), event, "Source")
 		a.JumpIf(done, optionOffset.Is(0))
 		p.read(event.Field("Mark"), optionOffset.Plus(optionHeaderSize))
