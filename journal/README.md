@@ -42,6 +42,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [analysis-schedule](analysis-schedule.md) | When the collector analyzes its evidence | Only when the result can change what the trace does next |
 | [short-waits](short-waits.md) | End a whole denial after 16 marks, and pause a fast sample for the margin of a link | With the default settings a denial waits 2.9 s and a lossy link 9.8 s. 3 more of 7,392 verdicts omit a site |
 | [restarts](restarts.md) | Pause marking while a hop is down, and keep records in a file that outlives the agent | Conclusive share from 93.4% to about 99%. Later packets replace the provisional ones that a reboot leaves unproven |
+| [maintenance](maintenance.md) | Keep a sample on one side of a migration, and fetch a drained gateway's records at the reroute | Traces of migrating VMs from 39% to 99% conclusive in the simulation |
 | [attachment](attachment.md) | One invariant for late records, instead of special cases | A relaxed check was withdrawn; its replacement excuses no injected defect |
 | [stored-wording](stored-wording.md) | The committing controller stores a verdict's wording beside it | An upgrade cannot change it, for 122 bytes in the archive and the time of one read |
 | [verdict-wording](verdict-wording.md) | Headline, next step and lists render one list of groups, ordered by size | An unproven group can lead, and the three cannot disagree |

@@ -28,12 +28,18 @@ func describeSample(analysis *proof.Analysis, result *pb.DirectionResult, sample
 	result.IsLossRateUnknown = analysis.Applies(fact.QualifiedResults) && isPartialLoss && result.GetFlowCounts().GetCoverage() != pb.CountCoverage_counts_complete
 	addInterruptions(analysis, result, sample, analysis.FindLongestInterval(sample))
 	addSilentProbeOrigins(analysis, result, sample)
-	if restart := sample.Restart; restart != nil {
-		result.SampleRestart = &pb.Interruption{Reason: restart.Reason, SwitchId: restart.SwitchID, Period: newPeriod(analysis, restart.Interval)}
-	}
+	result.SampleRestart, result.SampleEnd = describeSampleBound(analysis, sample.Restart), describeSampleBound(analysis, sample.End)
 	if addTimeline(analysis, result); analysis.Applies(fact.DetailedResults) {
 		separateLatePackets(analysis, result)
 	}
+}
+
+// describeSampleBound returns nil if event is nil.
+func describeSampleBound(analysis *proof.Analysis, event *proof.SampleRestart) *pb.Interruption {
+	if event == nil {
+		return nil
+	}
+	return &pb.Interruption{Reason: event.Reason, SwitchId: event.SwitchID, Period: newPeriod(analysis, event.Interval)}
 }
 
 // separateLatePackets takes the packets that may be late out of each missing_count of result. Unless a mark or a count shows
@@ -133,7 +139,7 @@ func addInterruptions(analysis *proof.Analysis, result *pb.DirectionResult, samp
 	for index, cause := range listed {
 		reason, intervals := pb.InconclusiveReason_hop_stalled, []fact.Interval{cause.Valid}
 		if cause.Kind == fact.Restarted {
-			reason, intervals = pb.InconclusiveReason_hop_restarted, analysis.ListRestartIntervals(cause.Epoch.Hop)
+			reason, intervals = pb.InconclusiveReason_hop_restarted, analysis.ListSampleRestarts(sample, cause.Epoch.Hop)
 		}
 		for _, interval := range intervals {
 			if slices.Index(listed, cause) < index || !interval.MayOverlap(sampleInterval) {

@@ -25,6 +25,8 @@ type analysisCache struct {
 	lossyReceiverIDs []string
 	// otherReceiverIDs are the switches on the path that must have seen none of those packets.
 	otherReceiverIDs []string
+	// bypassedSwitchIDs is the result of proof.Analysis.ListBypassedSwitchIDs.
+	bypassedSwitchIDs []string
 	// unverifiedLinks lost marks that no counter covers, and have no proven loss.
 	unverifiedLinks []proof.Site
 	// hasLinkFailure is the result of that function.
@@ -159,6 +161,9 @@ func (a *evidenceAnalyzer) analyze(summary *proof.Prover) {
 		}
 	}
 	r.hasLinkFailure, r.hasMixedFates = hasLinkFailure(analysis), hasMixedFates(analysis)
+	if a.phase == marking && !a.isWildcard() {
+		r.bypassedSwitchIDs = analysis.ListBypassedSwitchIDs()
+	}
 	a.awaitSilentLinks(analysis)
 	a.awaitFingerprints()
 	// The path's counts omit the connections of a wildcard that have no mark, and those of its links and hops do not.

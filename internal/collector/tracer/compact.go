@@ -1,6 +1,7 @@
 package tracer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curiocloud/hoptrace/flow"
@@ -31,6 +32,13 @@ func (c *compactLinks) noteStatus(now time.Duration, status *pb.HopStatus) {
 		}
 	}
 	c.hasNewStatus = c.isUsed
+}
+
+// hasCompactDeparture reports whether a packet is known to have left a switch with the compact mark.
+func (t *hopTable) hasCompactDeparture() bool {
+	return t.hasSession(func(s *session) bool {
+		return slices.ContainsFunc(s.status.GetDepartures(), (*pb.Departure).GetHasCompactMark)
+	})
 }
 
 // claimDepartures claims the flow of each compact departure at its receiver, and replaces the watermarks that claims have outdated.

@@ -217,6 +217,8 @@ func (t *traceProgress) chooseCounterLimit(direction pb.Direction) uint32 {
 		link := &t.silentLinks[index]
 		switch receiver := link.receiver; {
 		case receiver.status.GetCounterError() != "" || !link.hasCounter(receiver.counters, direction):
+		case len(receiver.status.GetEndedEpochs()) > 0 && t.hasDelivery(direction) && t.now < link.since+timing.silentLinkDelay:
+			// A receiver that has just armed again has yet to get a mark, and a pause would keep it from getting one.
 		case link.liveTime == unset:
 			return third
 		case t.awaitsStandbyCounters(link):

@@ -32,7 +32,8 @@ type discovery struct {
 // planDiscovery returns how many discovery IDs o gets now, and whether its sample may begin.
 func (g *grantPlanner) planDiscovery(o *origin) (packetCount uint32, isDone bool) {
 	grants, d := g.state.GetGrants(), &o.discovery
-	if slices.ContainsFunc(grants, func(grant *pb.Grant) bool { return int(grant.GetOriginIndex()) == o.index && !fact.IsPathSearch(grant) }) {
+	hasSampleGrant := slices.ContainsFunc(grants, func(grant *pb.Grant) bool { return int(grant.GetOriginIndex()) == o.index && !fact.IsPathSearch(grant) })
+	if hasSampleGrant || (o.GetFollowsSample() && o.session.status.GetArmsAhead()) {
 		return 0, true
 	}
 	grantedCount, packetCap := g.countGranted(o, grants), g.plan.GetPacketCap()

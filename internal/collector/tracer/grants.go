@@ -87,11 +87,14 @@ func (g *grantPlanner) hasFinalGrant(o *origin) bool {
 // computeReplyBudget returns how many of the IDs after grants the replies may get. While forward packets can be marked,
 // a third of the cap is theirs, however few they are.
 func (g *grantPlanner) computeReplyBudget(grants []*pb.Grant) uint32 {
-	freeCount := countFreeIDs(grants, g.plan.GetPacketCap())
+	freeCount, minCount := countFreeIDs(grants, g.plan.GetPacketCap()), g.plan.GetPacketCap()/3
+	if handoverCount := g.computeHandoverReserve(grants, pb.Direction_forward, minCount); handoverCount > 0 {
+		// IDs that both directions reserve must go to one of them.
+		return max(freeCount-min(freeCount, handoverCount), min(freeCount, g.computeReplyReserve(grants)))
+	}
 	if !g.hasOrigin(func(o *origin) bool { return !o.isReply() && !o.isClosed && !o.isStopping }) {
 		return freeCount
 	}
-	minCount := g.plan.GetPacketCap() / 3
 	forwardCount := sumGrants(grants, func(grant *pb.Grant) bool {
 		holder := g.origins[grant.GetOriginIndex()]
 		return !holder.isReply() && (holder.hasMatched || g.isSoleOrigin(holder))
@@ -136,8 +139,11 @@ func (g *grantPlanner) writeProgress() {
 		grants = g.grantIDs(grants)
 	}
 	for index, added := range g.newOrigins {
-		// The first reply is marked at once, and one that comes after the forward sample has taken the cap still is.
-		if s := g.openSession(added.GetSwitchId()); added.GetDirection() == pb.Direction_reply && !added.GetIsPredicted() && s.state == pb.ArmState_armed {
+		// The first reply is marked at once, and one that comes after the forward sample has taken the cap still is. After a
+		// migration, that ID would be above those that the earlier sampler returns, and IDs are used in ascending order.
+		isFirstAtPort := added.GetDirection() == pb.Direction_reply && !added.GetIsPredicted() &&
+			!g.hasOrigin(func(o *origin) bool { return o.isReply() && o.hasLostPort() && o.GetPort() == added.GetPort() })
+		if s := g.openSession(added.GetSwitchId()); isFirstAtPort && s.state == pb.ArmState_armed {
 			allowed := idRange{0, 1}
 			if g.hasOrigin(func(o *origin) bool { return o.isReply() && o.hasMatched }) {
 				// Until then, each connection of a wildcard would take an ID from the forward sample for nothing.
@@ -151,8 +157,9 @@ func (g *grantPlanner) writeProgress() {
 		return
 	}
 	state := proto.CloneOf(g.state)
-	state.Grants, state.AddedOrigins = grants, append(state.AddedOrigins, g.newOrigins...)
+	state.Grants, state.AddedOrigins = grants, append(state.AddedOrigins, g.planHandovers(grants)...)
 	origins := slices.Concat(g.plan.GetOrigins(), state.GetAddedOrigins())
+	declarePathChecks(grants[len(g.state.GetGrants()):], origins)
 	for _, grant := range grants {
 		if !fact.IsPathSearch(grant) && len(state.WindowStartAges) == int(origins[grant.GetOriginIndex()].GetDirection()-pb.Direction_forward) {
 			state.WindowStartAges = append(state.WindowStartAges, int64(g.now-g.config.SubmitTime))
@@ -370,10 +377,11 @@ func (t *rateModel) computeReplyReserve(grants []*pb.Grant) uint32 {
 		// Each port needs marks of its own, and the forward sample runs ahead while their rules are installed.
 		minCount = (t.plan.GetPacketCap() - sumGrants(grants, func(grant *pb.Grant) bool { return t.isVoid(grant) && !t.origins[grant.GetOriginIndex()].isReply() })) / 2
 	}
+	handoverCount := t.computeHandoverReserve(grants, pb.Direction_reply, t.plan.GetPacketCap()/4)
 	if !t.plan.GetTraceReplies() || !t.mayHaveFastReplies() {
-		return 0
+		return handoverCount
 	}
-	return minCount - min(minCount, sumGrants(grants, func(grant *pb.Grant) bool { return t.origins[grant.GetOriginIndex()].isReply() }))
+	return max(handoverCount, minCount-min(minCount, sumGrants(grants, func(grant *pb.Grant) bool { return t.origins[grant.GetOriginIndex()].isReply() })))
 }
 
 // mayHaveFastReplies reports whether replies keep up with the rate limit, or their first hop has yet to watch for them.

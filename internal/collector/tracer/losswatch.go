@@ -20,6 +20,8 @@ type lossWatch struct {
 	undeliveredSince time.Duration
 	// signTime is when a hop first suspected a loss, or when marking has resumed since.
 	signTime time.Duration
+	// branchTime is when a packet last left for a switch that was new to the path, or unset once that has been acted on.
+	branchTime time.Duration
 	// roundTime is when all hops were last asked for a watermark.
 	roundTime time.Duration
 	// A trace that waits for loss last read its counters at pollTime, and saw missingCount rise at riseTime.
@@ -107,6 +109,7 @@ func (t *Tracer) watchForLoss() {
 		return
 	}
 	t.checkDeliveries()
+	t.fetchAfterReroute()
 	// No hop can see a link that loses every packet, or a hop that does not answer.
 	if !t.hasOrigin(func(o *origin) bool { return o.sampler.GetMarkedCount() > 0 && !t.hasDelivery(o.GetDirection()) }) {
 		w.undeliveredSince = unset

@@ -38,6 +38,7 @@ type pathFollower struct {
 func (f *pathFollower) followStatus(s *session, status *pb.HopStatus) {
 	s.isOnPath = s.isOnPath || status.GetHasDelivered() || status.GetSuspectsLoss() || len(status.GetNextSwitchIds())+len(status.GetPreviousSwitchIds()) > 0
 	for _, switchID := range status.GetNextSwitchIds() {
+		f.noteReceiver(switchID)
 		f.addToPath(switchID, true)
 		f.addToPath(s.findAddressHolder(switchID), true)
 	}

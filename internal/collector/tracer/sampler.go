@@ -205,7 +205,7 @@ func (c *samplerController) mayLeakProbes(s *session) bool {
 // only does not answer probably logs, and keeps its records for later.
 func (g *grantPlanner) isPathBlocked(o *origin) bool {
 	return g.hasSession(func(s *session) bool {
-		if !s.isOnPath || s == o.session || s.state == pb.ArmState_armed || g.mayPassUnarmed(s) || g.isDrainedHost(s) ||
+		if !s.isOnPath || s == o.session || s.state == pb.ArmState_armed || g.mayPassUnarmed(s) || g.isDrainedHost(s) || g.isBypassed(s) ||
 			g.hasOrigin(func(other *origin) bool { return other.session == s && !other.isReply() && !other.hasMatched }) {
 			return false
 		}
@@ -227,9 +227,9 @@ func (g *grantPlanner) isRearming(s *session) bool {
 }
 
 // mayPassUnarmed reports whether marking goes on while s arms again. Deliveries need no record of s, and a pause would
-// expose the trace to further faults for longer.
+// expose the trace to further faults for longer. Behind the compact mark they do need one, for their claim and their join.
 func (g *grantPlanner) mayPassUnarmed(s *session) bool {
-	return g.isRearming(s) && g.loss.hasDelivery && g.loss.signTime == unset && !g.analysis.hasMissingPacket
+	return g.isRearming(s) && !g.hasCompactDeparture() && g.loss.hasDelivery && g.loss.signTime == unset && !g.analysis.hasMissingPacket
 }
 
 // isRestarting reports whether s has lost its agent, and can be expected to have one again soon.

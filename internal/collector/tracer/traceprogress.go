@@ -27,7 +27,7 @@ func newTraceProgress(origins originTable) traceProgress {
 	commitMargin := min(timing.commitMargin, origins.plan.GetDeadline().AsDuration()/10)
 	return traceProgress{
 		originTable: origins, writeTime: unset, analysis: analysisCache{time: unset},
-		loss:        lossWatch{signTime: unset, roundTime: unset, riseTime: unset, pollTime: unset, undeliveredSince: unset},
+		loss:        lossWatch{branchTime: unset, signTime: unset, roundTime: unset, riseTime: unset, pollTime: unset, undeliveredSince: unset},
 		termination: terminationState{dueTime: origins.deadline - commitMargin, closeTime: unset, stopTime: unset, drainTime: unset},
 		attachment:  attachment{startTime: unset, writeTime: unset, leasedStartTime: origins.deadline},
 	}

@@ -43,8 +43,10 @@ func (c *traceCheck) checkUncertainties(direction *pb.DirectionResult) error {
 		}
 		uncertainties = append([]*pb.Uncertainty{direction.GetCause()}, uncertainties...)
 	}
-	if restart := direction.GetSampleRestart(); restart != nil {
-		uncertainties = append(slices.Clip(uncertainties), &pb.Uncertainty{Reason: restart.GetReason(), SwitchId: restart.GetSwitchId()})
+	for _, event := range []*pb.Interruption{direction.GetSampleRestart(), direction.GetSampleEnd()} {
+		if event != nil {
+			uncertainties = append(slices.Clip(uncertainties), &pb.Uncertainty{Reason: event.GetReason(), SwitchId: event.GetSwitchId()})
+		}
 	}
 	for _, uncertainty := range uncertainties {
 		switchIDs := []string{uncertainty.GetSwitchId()}

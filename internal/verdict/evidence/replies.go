@@ -47,12 +47,31 @@ func (s *summarizer) addReplyCoverage() {
 	}
 	coverage.LongestRequestGap = s.findLongestRequestGap()
 	s.addUnmatchedReplies(coverage, origins)
+	s.passOnUnwatchedDeliveries(origins)
 	for _, origin := range origins {
-		if s.hasWatched(&origin, origins) {
+		// The deliveries at an origin that follows the sample are after its period.
+		if s.hasWatched(&origin, origins) || origin.GetFollowsSample() {
 			coverage.WatchedDeliveryCounts[origin.index] = origin.deliveryCount
 			coverage.EarlyDeliveryCount += origin.earlyDeliveryCount
 		} else {
 			coverage.UnwatchedDeliveryCount += origin.deliveryCount
+		}
+	}
+}
+
+// passOnUnwatchedDeliveries gives the deliveries of each origin that lost its port before it could watch them to the origin that
+// has matched replies at the port's new switch. They precede its opening, like the first ones at a port that has not moved.
+func (s *summarizer) passOnUnwatchedDeliveries(origins []replyOrigin) {
+	for index := range origins {
+		earlier := &origins[index]
+		if !earlier.LacksPort() || s.hasWatched(earlier, origins) {
+			continue
+		}
+		for laterIndex := index + 1; laterIndex < len(origins); laterIndex++ {
+			if later := &origins[laterIndex]; later.MatchedCount > 0 && proof.IsSameEntry(later.Origin, earlier.Origin) {
+				later.deliveryCount, later.earlyDeliveryCount = later.deliveryCount+earlier.deliveryCount, later.earlyDeliveryCount+earlier.deliveryCount
+				earlier.deliveryCount, earlier.earlyDeliveryCount = 0, 0
+			}
 		}
 	}
 }

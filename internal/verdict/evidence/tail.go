@@ -197,17 +197,22 @@ func (s *summarizer) countBypassed(anchor passage) (packetCount int64) {
 	return packetCount
 }
 
-// hasNewExit reports whether, after anchor, marks of its direction left its hop for a peer that none had gone to before.
+// hasNewExit reports whether, after anchor, marks of its direction left its hop for a peer, or in a network, that none had gone to before.
 func (s *summarizer) hasNewExit(anchor passage) bool {
-	firstTimes := map[string]int64{}
+	type exit struct {
+		peer    string
+		network uint32
+	}
+	firstTimes := map[exit]int64{}
 	for packetID := range s.listPackets {
 		for _, held := range s.packets[packetID] {
 			event := s.log.events[held.eventIndex]
 			if held.epochIndex != anchor.to.epochIndex || event.GetKind() != pb.EventKind_leave || s.getDirection(packetID) != s.getDirection(anchor.packetID) {
 				continue
 			}
-			if firstTime, found := firstTimes[event.GetPeer()]; !found || held.time < firstTime {
-				firstTimes[event.GetPeer()] = held.time
+			key := exit{event.GetPeer(), s.log.tuples[held.flowIndex].Network}
+			if firstTime, found := firstTimes[key]; !found || held.time < firstTime {
+				firstTimes[key] = held.time
 			}
 		}
 	}

@@ -111,7 +111,7 @@ func (w wording) summarizeDirection(direction directionGroups) string {
 		interruptions += " (up to " + FormatCount(count, "marked packet") + " left out)"
 	}
 	return outcomePrefixes[pb.Outcome_no_loss] + joinClauses(w.summarizeDelivery(result), w.describeFirstReplies(result), describeSampleRestart(result),
-		interruptions, describeCompetition(result), counts, describeReplyScope(result))
+		describeSampleEnd(result), interruptions, describeCompetition(result), counts, describeReplyScope(result))
 }
 
 // describeReplyScope limits an all-clear to the connections that result covers, or returns "".
@@ -120,6 +120,14 @@ func describeReplyScope(result *pb.DirectionResult) string {
 		return ""
 	}
 	return "only connections with a marked request are covered"
+}
+
+// describeSampleEnd says that the sample of result ended with a migration, or returns "".
+func describeSampleEnd(result *pb.DirectionResult) string {
+	if result.GetSampleEnd() == nil {
+		return ""
+	}
+	return Sanitize("the sample ended when the NIC left " + result.GetSampleEnd().GetSwitchId() + ", and does not cover the migration or the time after it")
 }
 
 // describeSampleRestart says why the sample of result leaves out its first packets, or returns "".

@@ -79,6 +79,10 @@ const (
 	ConfirmedProbeSources
 	// UnreportedFloods: A leave that may be a flood is taken for a copy.
 	UnreportedFloods
+	// Handovers: The sample of either direction begins again after a migration of its port, or ends with it.
+	Handovers
+	// ReopenedSamplers: The restart of a first hop lasts until its sampler has opened again.
+	ReopenedSamplers
 	// WildcardCounts: The connections of a wildcard that had no mark must be counted.
 	WildcardCounts
 	// QualifiedResults: A verdict has its format, and says where its loss rate, its replies or its probes are limited.
@@ -123,6 +127,8 @@ var formatRanges = [...]struct{ first, last uint32 }{
 
 	ConfirmedProbeSources: {5, FormatVersion},
 	UnreportedFloods:      {5, FormatVersion},
+	Handovers:             {5, FormatVersion},
+	ReopenedSamplers:      {5, FormatVersion},
 	WildcardCounts:        {5, FormatVersion},
 	QualifiedResults:      {5, FormatVersion},
 	AdviceByObstacle:      {5, FormatVersion},

@@ -37,6 +37,8 @@ type Sample struct {
 	Missing Missing
 	// Restart, unless it is nil, is the event after which the sample began again.
 	Restart *SampleRestart
+	// End, unless it is nil, is the migration with which the sample ended.
+	End *SampleRestart
 	// earlierStart, unless it is nil, is taken for the start of the period when its coverage is estimated.
 	earlierStart *fact.Time
 }
@@ -79,6 +81,7 @@ func (p *Prover) Analyze() *Analysis {
 				a.replaceProvisionalPackets(added)
 			}
 			a.concludeDirection(added)
+			a.endSampleAtMigration(added)
 			a.restartSample(added)
 		}
 	}

@@ -92,7 +92,7 @@ func (a *Analysis) listExcludedRestarts(sample *Sample) (restarts []fact.Interva
 		if !a.Applies(fact.RestartsOfEndHops) || !slices.ContainsFunc(slices.Collect(hop.ListFacts(fact.Restarted)), func(restart *fact.Fact) bool {
 			return !hasForwardedSince(restart.Epoch, a.findTracedInterval(sample).Start)
 		}) {
-			restarts = append(restarts, a.ListRestartIntervals(hop)...)
+			restarts = append(restarts, a.ListSampleRestarts(sample, hop)...)
 		}
 	}
 	return restarts

@@ -110,6 +110,9 @@ func (a *Analysis) FindSampleInterval(sample *Sample) fact.Interval {
 	if !hasUsedIDs && !sample.IsCapUsed {
 		marked = marked.Extend(fact.Interval{Start: marked.Start, End: open.End})
 	}
+	if sample.End != nil && sample.End.Interval.End.Precedes(marked.End) {
+		marked.End = sample.End.Interval.End
+	}
 	// A mark that only a later hop dates may have waited on its way.
 	if isClosed && open.End.Precedes(marked.End) {
 		if marked.End = open.End; open.End.Precedes(marked.Start) {
@@ -234,6 +237,36 @@ func (a *Analysis) ListRestartIntervals(hop *fact.Hop) (intervals []fact.Interva
 		return nil
 	}
 	return append(a.listEarlierRestarts(hop), intervals...)
+}
+
+// ListSampleRestarts is ListRestartIntervals for a hop of sample. The restart of a first hop lasts until its sampler has opened again,
+// even if it has logged packets of the other direction before.
+func (a *Analysis) ListSampleRestarts(sample *Sample, hop *fact.Hop) []fact.Interval {
+	intervals := a.ListRestartIntervals(hop)
+	if len(intervals) == 0 || !a.Applies(fact.ReopenedSamplers) {
+		return intervals
+	}
+	// The last intervals are those of the facts, in their order.
+	restarts := slices.Collect(hop.ListFacts(fact.Restarted))
+	for index, restart := range restarts {
+		if openTime, isKnown := findReopenTime(sample, restart.Epoch); isKnown {
+			interval := &intervals[len(intervals)-len(restarts)+index]
+			*interval = interval.Extend(fact.Interval{Start: interval.Start, End: restart.Epoch.NewTime(openTime)})
+		}
+	}
+	return intervals
+}
+
+// findReopenTime returns when the first sampler of sample that has marked packets in epoch opened, on the clock of epoch.
+func findReopenTime(sample *Sample, epoch *fact.Epoch) (openTime int64, isKnown bool) {
+	for _, origin := range sample.Origins {
+		for _, report := range origin.Reports {
+			if report.Epoch == epoch && report.OpenTime != nil && report.GetMarkedCount() > 0 && (!isKnown || report.GetOpenTime() < openTime) {
+				openTime, isKnown = report.GetOpenTime(), true
+			}
+		}
+	}
+	return openTime, isKnown
 }
 
 // listEarlierRestarts returns the times between the marks of consecutive ended epochs of hop. A collector that was not

@@ -29,7 +29,18 @@ func checkRepliesCovered(q *directionQuestion) fact.Result {
 	for _, watchedCount := range coverage.GetWatchedDeliveryCounts() {
 		deliveryCount += watchedCount
 	}
-	if len(coverage.GetWatchedDeliveryCounts()) != len(q.Evidence.GetOrigins()) || deliveryCount == 0 {
+	if len(coverage.GetWatchedDeliveryCounts()) != len(q.Evidence.GetOrigins()) {
+		return hop.Fail(nil)
+	}
+	var origins []fact.Sampling
+	for _, origin := range q.sample.Origins {
+		if q.Applies(fact.Handovers) && q.sample.isOutsidePeriod(&origin) {
+			deliveryCount -= coverage.WatchedDeliveryCounts[slices.Index(q.Evidence.Origins, origin.Origin)]
+		} else {
+			origins = append(origins, origin)
+		}
+	}
+	if deliveryCount == 0 {
 		return hop.Fail(nil)
 	}
 	replyCount, uncoveredShare := q.sample.CountPackets(pb.Fate_delivered), float64(unwatchedCount)/float64(deliveryCount)
@@ -49,7 +60,7 @@ func checkRepliesCovered(q *directionQuestion) fact.Result {
 		return failUncovered(hop, fmt.Sprintf("%.0f%% are on connections that had no marked request", 100*share))
 	}
 	var largestShare float64
-	for _, origin := range q.sample.Origins {
+	for _, origin := range origins {
 		index := slices.Index(q.Evidence.Origins, origin.Origin)
 		share := float64(coverage.WatchedDeliveryCounts[index]) / float64(deliveryCount)
 		if expectedCount := min(float64(origin.MatchedCount), share*float64(replyCount)); expectedCount > 0 && q.hasWildcard() {

@@ -67,8 +67,8 @@ func (a *Analysis) isMarkedAfter(group *Group, instant fact.Time) bool {
 func (a *Analysis) findSampleRestart(sample *Sample) *SampleRestart {
 	restarts := slices.Concat(a.listAgentOutages(sample), a.listMarginPauses(sample))
 	for _, origin := range sample.Origins {
-		if sample.Direction == pb.Direction_forward && origin.LacksPort() && origin.MatchedCount > 0 {
-			restarts = append(restarts, SampleRestart{pb.InconclusiveReason_nic_not_found, origin.GetSwitchId(), fact.Interval{Start: origin.Open.End, End: origin.Open.End}})
+		if (sample.Direction == pb.Direction_forward || a.Applies(fact.Handovers)) && origin.LacksPort() && origin.MatchedCount > 0 {
+			restarts = append(restarts, newMigration(&origin))
 		}
 		for restart := range origin.Hop.ListFacts(fact.Restarted) {
 			if startTime := restart.Epoch.NewTime(restart.Epoch.GetAgentStartTime()); origin.MatchedCount > 0 && !origin.LacksPort() {

@@ -93,7 +93,7 @@ func (a *Analysis) sumMatches(sample *Sample) (sums matchSums) {
 	for _, origin := range sample.Origins {
 		for _, report := range origin.Reports {
 			// An agent of protocol 1 can mark every packet while its window runs, which sampleRepresentative checks.
-			if report.OpenTime != nil {
+			if report.OpenTime != nil && (sample.End == nil || !origin.GetFollowsSample()) {
 				sums.add(report, a.findReportMarks(sample, &origin, report), period, restarts)
 			}
 		}
@@ -160,6 +160,10 @@ func (a *Analysis) countUnverified(sample *Sample, matches matchSums) float64 {
 	doubtfulCount := float64(counts.GetMissingCount() + uncertainCount)
 	if sample.Origins[0].GetFilter() != nil && (counts.GetCoverage() != pb.CountCoverage_counts_complete || a.hasWildcard()) {
 		// The counters include the packets that fail the filter, so their totals do not show which others they omit.
+		return matches.countableCount
+	}
+	if sample.End != nil {
+		// The counts include packets from after the period.
 		return matches.countableCount
 	}
 	// The counts between the marks are exact, and need no reading of the later packets.

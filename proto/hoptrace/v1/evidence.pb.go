@@ -1382,7 +1382,9 @@ type Origin struct {
 	// The origin of replies was opened before a packet was delivered at its port. Unless one is, it is no part of the sample.
 	IsPredicted bool `protobuf:"varint,21,opt,name=is_predicted,json=isPredicted,proto3" json:"is_predicted,omitempty"`
 	// With probe: the request did not name this NIC. The inventory has it for the flow's source address.
-	IsLookedUp    bool `protobuf:"varint,80,opt,name=is_looked_up,json=isLookedUp,proto3" json:"is_looked_up,omitempty"`
+	IsLookedUp bool `protobuf:"varint,80,opt,name=is_looked_up,json=isLookedUp,proto3" json:"is_looked_up,omitempty"`
+	// The port migrated here too late for a new sample. The origin marks only discovery packets, which check the new path.
+	FollowsSample bool `protobuf:"varint,270,opt,name=follows_sample,json=followsSample,proto3" json:"follows_sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1476,6 +1478,13 @@ func (x *Origin) GetIsPredicted() bool {
 func (x *Origin) GetIsLookedUp() bool {
 	if x != nil {
 		return x.IsLookedUp
+	}
+	return false
+}
+
+func (x *Origin) GetFollowsSample() bool {
+	if x != nil {
+		return x.FollowsSample
 	}
 	return false
 }
@@ -2413,7 +2422,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"packet_ids\x18\x03 \x03(\v2\x12.hoptrace.v1.RangeR\tpacketIds\x12#\n" +
 	"\rentered_count\x18\x04 \x01(\x04R\fenteredCount\x12#\n" +
-	"\rmissing_count\x18\x05 \x01(\x04R\fmissingCount\"\xee\x02\n" +
+	"\rmissing_count\x18\x05 \x01(\x04R\fmissingCount\"\x96\x03\n" +
 	"\x06Origin\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12\x12\n" +
@@ -2424,7 +2433,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x12follows_deliveries\x18\x14 \x01(\bR\x11followsDeliveries\x12!\n" +
 	"\fis_predicted\x18\x15 \x01(\bR\visPredicted\x12 \n" +
 	"\fis_looked_up\x18P \x01(\bR\n" +
-	"isLookedUp\"\xbd\x01\n" +
+	"isLookedUp\x12&\n" +
+	"\x0efollows_sample\x18\x8e\x02 \x01(\bR\rfollowsSample\"\xbd\x01\n" +
 	"\x05Grant\x12!\n" +
 	"\forigin_index\x18\x01 \x01(\rR\voriginIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x121\n" +

@@ -519,7 +519,7 @@ type DirectionResult struct {
 	LostCount      uint32 `protobuf:"varint,6,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
 	// Packets whose fate is not proven, including granted IDs that may not have been used.
 	UnprovenCount uint32 `protobuf:"varint,7,opt,name=unproven_count,json=unprovenCount,proto3" json:"unproven_count,omitempty"`
-	// Packets of discovery grants that met an unarmed or restarted hop, or precede sample_restart, and are not proven lost. They are not part of the sample.
+	// Packets of discovery grants that met an unarmed or restarted hop, or precede sample_restart or follow sample_end, and are not proven lost. They are not part of the sample.
 	// IDs that left the sample and may never have been used are in packet_groups only.
 	DiscoveryCount uint32 `protobuf:"varint,8,opt,name=discovery_count,json=discoveryCount,proto3" json:"discovery_count,omitempty"`
 	// With no_loss: independent loss at this rate or more would have shown with 95% probability.
@@ -554,6 +554,8 @@ type DirectionResult struct {
 	IsFromOutside bool `protobuf:"varint,40,opt,name=is_from_outside,json=isFromOutside,proto3" json:"is_from_outside,omitempty"`
 	// Set if the sample began again after this event, which precedes sample_period. The earlier packets count as discovery packets.
 	SampleRestart *Interruption `protobuf:"bytes,45,opt,name=sample_restart,json=sampleRestart,proto3" json:"sample_restart,omitempty"`
+	// Set if sample_period ends with this migration. The packets of the new switch count as discovery packets.
+	SampleEnd *Interruption `protobuf:"bytes,270,opt,name=sample_end,json=sampleEnd,proto3" json:"sample_end,omitempty"`
 	// The flow's destination is a prefix, and no tuple in the evidence has a translated destination address. Set only for the forward direction.
 	KeepsDestinationAddresses bool `protobuf:"varint,80,opt,name=keeps_destination_addresses,json=keepsDestinationAddresses,proto3" json:"keeps_destination_addresses,omitempty"`
 	// Every first hop has reported that it can send probes.
@@ -775,6 +777,13 @@ func (x *DirectionResult) GetSampleRestart() *Interruption {
 	return nil
 }
 
+func (x *DirectionResult) GetSampleEnd() *Interruption {
+	if x != nil {
+		return x.SampleEnd
+	}
+	return nil
+}
+
 func (x *DirectionResult) GetKeepsDestinationAddresses() bool {
 	if x != nil {
 		return x.KeepsDestinationAddresses
@@ -865,7 +874,7 @@ func (x *Period) GetEnd() *durationpb.Duration {
 type Interruption struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// hop_restarted, hop_stalled, or hop_unreachable without a period for a gateway that was to send probes.
-	// In sample_restart: hop_restarted, hop_not_armed, transit_bound_exceeded, or nic_not_found for a migration.
+	// In sample_restart: hop_restarted, hop_not_armed, transit_bound_exceeded, or nic_not_found for a migration, as in sample_end.
 	Reason        InconclusiveReason `protobuf:"varint,1,opt,name=reason,proto3,enum=hoptrace.v1.InconclusiveReason" json:"reason,omitempty"`
 	SwitchId      string             `protobuf:"bytes,2,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
 	Period        *Period            `protobuf:"bytes,3,opt,name=period,proto3" json:"period,omitempty"`
@@ -1852,7 +1861,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\tend_cause\x18\x05 \x01(\x0e2\x15.hoptrace.v1.EndCauseR\bendCause\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12>\n" +
 	"\rtransit_bound\x18\a \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\x12%\n" +
-	"\x0eformat_version\x18\b \x01(\rR\rformatVersion\"\xf4\v\n" +
+	"\x0eformat_version\x18\b \x01(\rR\rformatVersion\"\xaf\f\n" +
 	"\x0fDirectionResult\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.hoptrace.v1.OutcomeR\aoutcome\x12.\n" +
@@ -1882,7 +1891,9 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\rinterruptions\x18\x16 \x03(\v2\x19.hoptrace.v1.InterruptionR\rinterruptions\x127\n" +
 	"\btimeline\x18\x17 \x03(\v2\x1b.hoptrace.v1.TimelinePeriodR\btimeline\x12&\n" +
 	"\x0fis_from_outside\x18( \x01(\bR\risFromOutside\x12@\n" +
-	"\x0esample_restart\x18- \x01(\v2\x19.hoptrace.v1.InterruptionR\rsampleRestart\x12>\n" +
+	"\x0esample_restart\x18- \x01(\v2\x19.hoptrace.v1.InterruptionR\rsampleRestart\x129\n" +
+	"\n" +
+	"sample_end\x18\x8e\x02 \x01(\v2\x19.hoptrace.v1.InterruptionR\tsampleEnd\x12>\n" +
 	"\x1bkeeps_destination_addresses\x18P \x01(\bR\x19keepsDestinationAddresses\x12\x1b\n" +
 	"\tcan_probe\x18x \x01(\bR\bcanProbe\x12)\n" +
 	"\x10unmarkable_count\x18y \x01(\x04R\x0funmarkableCount\x12C\n" +
@@ -2105,40 +2116,41 @@ var file_hoptrace_v1_verdict_proto_depIdxs = []int32{
 	9,  // 18: hoptrace.v1.DirectionResult.interruptions:type_name -> hoptrace.v1.Interruption
 	10, // 19: hoptrace.v1.DirectionResult.timeline:type_name -> hoptrace.v1.TimelinePeriod
 	9,  // 20: hoptrace.v1.DirectionResult.sample_restart:type_name -> hoptrace.v1.Interruption
-	21, // 21: hoptrace.v1.Period.start:type_name -> google.protobuf.Duration
-	21, // 22: hoptrace.v1.Period.end:type_name -> google.protobuf.Duration
-	1,  // 23: hoptrace.v1.Interruption.reason:type_name -> hoptrace.v1.InconclusiveReason
-	8,  // 24: hoptrace.v1.Interruption.period:type_name -> hoptrace.v1.Period
-	8,  // 25: hoptrace.v1.TimelinePeriod.period:type_name -> hoptrace.v1.Period
-	22, // 26: hoptrace.v1.TimelinePeriod.packet_ids:type_name -> hoptrace.v1.Range
-	3,  // 27: hoptrace.v1.FlowCounts.coverage:type_name -> hoptrace.v1.CountCoverage
-	4,  // 28: hoptrace.v1.LossSite.kind:type_name -> hoptrace.v1.SiteKind
-	23, // 29: hoptrace.v1.LossSite.drop:type_name -> hoptrace.v1.Drop
-	15, // 30: hoptrace.v1.LossSite.sizes:type_name -> hoptrace.v1.SizeRange
-	21, // 31: hoptrace.v1.LossSite.arrival_timeout:type_name -> google.protobuf.Duration
-	13, // 32: hoptrace.v1.LossSite.refused_packet:type_name -> hoptrace.v1.RefusedPacket
-	24, // 33: hoptrace.v1.RefusedPacket.flow:type_name -> hoptrace.v1.Flow
-	1,  // 34: hoptrace.v1.Uncertainty.reason:type_name -> hoptrace.v1.InconclusiveReason
-	21, // 35: hoptrace.v1.Uncertainty.unreachable_duration:type_name -> google.protobuf.Duration
-	8,  // 36: hoptrace.v1.Uncertainty.period:type_name -> hoptrace.v1.Period
-	25, // 37: hoptrace.v1.PathNode.exit_link:type_name -> hoptrace.v1.Link
-	24, // 38: hoptrace.v1.PathNode.flow_in:type_name -> hoptrace.v1.Flow
-	24, // 39: hoptrace.v1.PathNode.flow_out:type_name -> hoptrace.v1.Flow
-	21, // 40: hoptrace.v1.PathNode.mean_residence:type_name -> google.protobuf.Duration
-	21, // 41: hoptrace.v1.PathNode.max_residence:type_name -> google.protobuf.Duration
-	26, // 42: hoptrace.v1.PathNode.state:type_name -> hoptrace.v1.ArmState
-	11, // 43: hoptrace.v1.PathNode.flow_counts:type_name -> hoptrace.v1.FlowCounts
-	25, // 44: hoptrace.v1.PathEdge.link:type_name -> hoptrace.v1.Link
-	11, // 45: hoptrace.v1.PathEdge.flow_counts:type_name -> hoptrace.v1.FlowCounts
-	21, // 46: hoptrace.v1.PathEdge.mean_transit:type_name -> google.protobuf.Duration
-	21, // 47: hoptrace.v1.PathEdge.max_transit:type_name -> google.protobuf.Duration
-	21, // 48: hoptrace.v1.PathEdge.transit_uncertainty:type_name -> google.protobuf.Duration
-	5,  // 49: hoptrace.v1.PacketGroup.fate:type_name -> hoptrace.v1.Fate
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	9,  // 21: hoptrace.v1.DirectionResult.sample_end:type_name -> hoptrace.v1.Interruption
+	21, // 22: hoptrace.v1.Period.start:type_name -> google.protobuf.Duration
+	21, // 23: hoptrace.v1.Period.end:type_name -> google.protobuf.Duration
+	1,  // 24: hoptrace.v1.Interruption.reason:type_name -> hoptrace.v1.InconclusiveReason
+	8,  // 25: hoptrace.v1.Interruption.period:type_name -> hoptrace.v1.Period
+	8,  // 26: hoptrace.v1.TimelinePeriod.period:type_name -> hoptrace.v1.Period
+	22, // 27: hoptrace.v1.TimelinePeriod.packet_ids:type_name -> hoptrace.v1.Range
+	3,  // 28: hoptrace.v1.FlowCounts.coverage:type_name -> hoptrace.v1.CountCoverage
+	4,  // 29: hoptrace.v1.LossSite.kind:type_name -> hoptrace.v1.SiteKind
+	23, // 30: hoptrace.v1.LossSite.drop:type_name -> hoptrace.v1.Drop
+	15, // 31: hoptrace.v1.LossSite.sizes:type_name -> hoptrace.v1.SizeRange
+	21, // 32: hoptrace.v1.LossSite.arrival_timeout:type_name -> google.protobuf.Duration
+	13, // 33: hoptrace.v1.LossSite.refused_packet:type_name -> hoptrace.v1.RefusedPacket
+	24, // 34: hoptrace.v1.RefusedPacket.flow:type_name -> hoptrace.v1.Flow
+	1,  // 35: hoptrace.v1.Uncertainty.reason:type_name -> hoptrace.v1.InconclusiveReason
+	21, // 36: hoptrace.v1.Uncertainty.unreachable_duration:type_name -> google.protobuf.Duration
+	8,  // 37: hoptrace.v1.Uncertainty.period:type_name -> hoptrace.v1.Period
+	25, // 38: hoptrace.v1.PathNode.exit_link:type_name -> hoptrace.v1.Link
+	24, // 39: hoptrace.v1.PathNode.flow_in:type_name -> hoptrace.v1.Flow
+	24, // 40: hoptrace.v1.PathNode.flow_out:type_name -> hoptrace.v1.Flow
+	21, // 41: hoptrace.v1.PathNode.mean_residence:type_name -> google.protobuf.Duration
+	21, // 42: hoptrace.v1.PathNode.max_residence:type_name -> google.protobuf.Duration
+	26, // 43: hoptrace.v1.PathNode.state:type_name -> hoptrace.v1.ArmState
+	11, // 44: hoptrace.v1.PathNode.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	25, // 45: hoptrace.v1.PathEdge.link:type_name -> hoptrace.v1.Link
+	11, // 46: hoptrace.v1.PathEdge.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	21, // 47: hoptrace.v1.PathEdge.mean_transit:type_name -> google.protobuf.Duration
+	21, // 48: hoptrace.v1.PathEdge.max_transit:type_name -> google.protobuf.Duration
+	21, // 49: hoptrace.v1.PathEdge.transit_uncertainty:type_name -> google.protobuf.Duration
+	5,  // 50: hoptrace.v1.PacketGroup.fate:type_name -> hoptrace.v1.Fate
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_verdict_proto_init() }
