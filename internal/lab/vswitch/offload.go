@@ -219,8 +219,12 @@ func (o *offload) arriveFromTunnel(peer string, link pb.Link, encodedMark []byte
 	}
 	// The agent also learns of a corrupt mark.
 	reported, copiedMark := cmp.Or(visit, &offloadedVisit{}), slices.Clone(encodedMark)
+	hasCompactMark := visit != nil && packet.HasCompactMark
 	o.queueHookLocked(packet, func(tracer *agent.Agent, packet *agent.Packet) {
 		reported.reported = tracer.ArriveFromTunnel(peer, link, copiedMark, packet)
+		if hasCompactMark && !reported.reported.IsCountedAsMarked() {
+			o.unclaimFingerprint(peer, visit.arrivalKey.fingerprint)
+		}
 	})
 	return visit
 }

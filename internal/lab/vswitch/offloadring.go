@@ -50,6 +50,20 @@ func (r *offloadedRing) add(peer string, isSent, isClaimed bool, packet *agent.P
 	r.entries = append(r.entries, added)
 }
 
+// unclaimFingerprint makes the latest claimed arrival from peer with value count as unmarked, because no trace has claimed its mark.
+func (o *offload) unclaimFingerprint(peer string, value uint32) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, ring := range o.rings {
+		for index, entry := range slices.Backward(ring.entries) {
+			if entry.IsClaimed && entry.Fingerprint == value && entry.link.Peer == peer {
+				ring.entries[index].IsClaimed = false
+				break
+			}
+		}
+	}
+}
+
 // mergeSegment adds next, an IP packet of size bytes, to the buffer of e if it is its next segment.
 func (e *ringEntry) mergeSegment(next *ringEntry, size uint16) (isMerged bool) {
 	payloadSize := e.SegmentPayloadSize
