@@ -45,3 +45,9 @@ A link that loses both directions still pays the margin twice for its replies, w
 ## Omitted sites
 
 `simulate --full-size`, seeds 1 to 1,500: 56 of 7,392 verdicts omitted a site before, and 59 with both rules. The two were not measured apart.
+
+## A regression: the link that is slower than the margin
+
+The pause first ended the trace at its first proven loss. On a healthy link with a delay of 6 s, that proof was withdrawn a second later, and the resumed sample was
+`sample_incomplete` in 112 of 120 simulated traces, against none before. The pause now ends a trace only once the margin of its last 22 marks begins to pass: none of 120.
+The median wait for a lossy link rose by 0.3 s, and by 0.7 s behind the compact mark (12 simulated traces each).

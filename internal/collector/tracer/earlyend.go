@@ -121,6 +121,9 @@ func (t *traceProgress) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) 
 		sample := &analysis.Samples[index]
 		ends := t.listPathEnds(analysis, sample)
 		isPaused := t.hasOrigin(func(o *origin) bool { return o.GetDirection() == sample.Direction && o.isPaused() })
+		isPauseDue := t.hasOrigin(func(o *origin) bool {
+			return o.GetDirection() == sample.Direction && o.isPaused() && t.now >= o.pause.proofTime
+		})
 		t.analysis.linkSuspicions[sample.Direction] = findLinkSuspicion(analysis, sample, ends.ends)
 		isLossExplained = isLossExplained && !hasUnexplainedLoss(analysis, sample.Direction, ends.ends) &&
 			(!isPaused || !hasOverdueElsewhere(analysis, sample.Direction, ends.ends))
@@ -149,7 +152,7 @@ func (t *traceProgress) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) 
 			if hasLasted && end.lastTime >= ends.lastMarkTime-t.getTransitBound()-timing.recentLossTime && found.cause != pb.EndCause_lasting_loss {
 				found.cause = cause
 			}
-			lastsUntilPause := isPaused && end.site.Kind == pb.SiteKind_before_hop && end.lastTime >= ends.lastMarkTime-t.computeMarkingTime(recentMarkCount)
+			lastsUntilPause := isPauseDue && end.site.Kind == pb.SiteKind_before_hop && end.lastTime >= ends.lastMarkTime-t.computeMarkingTime(recentMarkCount)
 			if lastsUntilPause && found.cause == pb.EndCause_end_cause_unspecified {
 				found.cause = cause
 				if cause == pb.EndCause_lasting_loss {

@@ -38,6 +38,8 @@ type marginPause struct {
 	// epoch is that of the sampler. The pause ends with it, and at endTime at the latest.
 	epoch   uint64
 	endTime time.Duration
+	// proofTime is when the margin of the recent marks begins to pass. Until then, late arrivals may withdraw the first proofs.
+	proofTime time.Duration
 	// startTime is when the sampler was first seen at markLimit, or unset. In pauseOver, endTime is when the limit was lifted.
 	startTime time.Duration
 }
@@ -95,14 +97,17 @@ func (c *samplerController) updateMarginPause(o *origin) {
 			markLimit = max(markLimit, markedCount+proof.MinSampleCount-recentMarkCount)
 		}
 		pauseTime := c.now + computeDuration(float64(markLimit-markedCount), rate)
-		endTime := pauseTime + c.getTransitBound() + proof.LateArrivalMargin + timing.answerTimeout
-		*p = marginPause{state: pauseActive, markLimit: markLimit, epoch: o.epoch, endTime: endTime, startTime: unset}
+		dueTime := pauseTime + c.getTransitBound() + proof.LateArrivalMargin
+		*p = marginPause{
+			state: pauseActive, markLimit: markLimit, epoch: o.epoch, startTime: unset,
+			proofTime: dueTime - c.computeMarkingTime(recentMarkCount), endTime: dueTime + timing.answerTimeout,
+		}
 	case p.state == pauseActive:
 		if p.startTime == unset && o.isPaused() {
 			p.startTime = c.now
 		}
 		isInterrupted := o.epoch != p.epoch || c.analysis.voidCounts[o.GetDirection()] > 0
-		awaitsProof := suspicion == awaitedLink || (suspicion == noSuspectLink && isSilent)
+		awaitsProof := suspicion == awaitedLink || (suspicion == noSuspectLink && isSilent) || (suspicion == provenLink && c.analysis.time < p.proofTime)
 		isEnding := c.analysis.earlyEnd.cause != pb.EndCause_end_cause_unspecified
 		if isInterrupted || c.now >= p.endTime || (!awaitsProof && !isEnding) {
 			p.state, p.endTime = pauseOver, c.now
