@@ -53,3 +53,8 @@ QEMU 7.2's stale breakpoint (linux-agent.md) can be provoked too. Toggling `kern
 
 A slow disk alone failed nothing, so CI keeps its temporary directory on disk instead of in `/dev/shm`, whose size differs between machines.
 Tests that install the seccomp filter themselves cannot run inside another such filter, and did not run on the slow disk.
+
+## Open: `TestOneTraceAtATimeFinishesInAFullStore`
+
+It failed once in a whole run at 7ae60d8c: a write succeeded that should have waited. It then passed 240 times by itself, and the cause is unknown.
+Two untested guesses: concurrent calls of `refreshUsage` store a stale reading, or bbolt's pending pages leave the fixture under 92% full.

@@ -99,3 +99,16 @@ Build c0e18f4, seven clusters side by side on 1,184 cores at MTU 1500, with fewe
 - **`headroom`** acknowledged 66,897 traces in its first 22 s, 248,049 by 97 s and 365,165 by 232 s. It should have had the larger MTU. The scenario's overload was cut from 10 s to 5 s, and its main period from 640 s to 630 s, to stay within the
   lab's limit of 2 million flows. It judges 5% of its traces against the ledger.
 - On 10 machines at MTU 60,000 and slightly earlier builds, `hot-gateway` had been 100% conclusive twice, and `hot-gateway-overflow` 99.96% and 99.94%.
+
+## `peak` at 1943a29d against 03a1d681
+
+Alternating runs on an idle machine with 32 vCPUs, seeds 942788 to 942790. Every gate was zero.
+
+| | 03a1d681 | 1943a29d |
+|---|---|---|
+| CPU time a trace, ms | 19.93, 19.83, 20.13 | 13.65, 13.79, 13.90 |
+| misses of 68,200 | 2, 1, 1 | 0, 0, 0 |
+| wait p50; p99, s | 15.3; 35.7 | 15.1; 35.5 |
+| loss wait p99, s | 21.2 to 21.3 | 19.5 to 19.9 |
+| acknowledgement p99, ms | 55, 43, 41 | 53, 52, 51 |
+| memory, sum of the roles' peaks, MiB | 2,685 to 2,940 | 2,686 to 2,708 |

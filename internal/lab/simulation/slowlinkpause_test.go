@@ -1,19 +1,16 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// The first marks are proven lost a second before they arrive. The pause for their margins must outlast that.
-func TestLinkThatIsSlowerThanTheMarginGivesNoLoss(t *testing.T) {
-	for seed := range 4 {
-		script := fmt.Sprintf("settings seed=%d arm_ahead\n", seed) +
-			"flow packets_per_second=100 pattern=poisson\n stage switch_ids=a\n stage switch_ids=r\n stage switch_ids=b\n" +
-			"trace tag=1 submit_time=8s packet_cap=300 marks_per_second=30 window=1m deadline=5m hint_switch_ids=r,b\n" +
-			"network-fault id=delay kind=delay switch_id=r on_link delay=6s\n"
-		if failures := runScriptText(t, script+expectationSeparator+"\ntrace-1 outcome=no_loss").Failures; len(failures) > 0 {
-			t.Errorf("seed %d: failures = %v, expected none", seed, failures)
-		}
+// Most connections get no mark, so the counts do not cover a pause.
+func TestSlowLinkDoesNotPauseALargeSample(t *testing.T) {
+	result, _ := runScript(t, "settings seed=1 arm_ahead agent_delay=50ms\nflow packets_per_second=100 source_port_count=1000\n"+twoHosts+
+		forwardTraceLine+"network-fault kind=delay switch_id=a id=slow on_link delay=6s\n")
+	if result.GetOutcome() != pb.Outcome_no_loss {
+		t.Errorf("outcome = %s with the cause {%v}, expected no_loss", result.GetOutcome(), result.GetDirections()[0].GetCause())
 	}
 }
