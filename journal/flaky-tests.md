@@ -54,7 +54,10 @@ QEMU 7.2's stale breakpoint (linux-agent.md) can be provoked too. Toggling `kern
 A slow disk alone failed nothing, so CI keeps its temporary directory on disk instead of in `/dev/shm`, whose size differs between machines.
 Tests that install the seccomp filter themselves cannot run inside another such filter, and did not run on the slow disk.
 
-## Open: `TestOneTraceAtATimeFinishesInAFullStore`
+## `TestOneTraceAtATimeFinishesInAFullStore`
 
-It failed once in a whole run at 7ae60d8c: a write succeeded that should have waited. It then passed 240 times by itself, and the cause is unknown.
-Two untested guesses: concurrent calls of `refreshUsage` store a stale reading, or bbolt's pending pages leave the fixture under 92% full.
+It failed once in a whole run at 7ae60d8c: a write succeeded that should have waited. It then passed 240 times by itself.
+
+The fixture filled etcd until its size in use was the quota. That size includes the pages that commits have replaced, until every older read transaction is closed, and etcd closes those on
+another goroutine. In 48 fills on busy cores the size then fell to 95 to 98%; the test needs over 92%. With one read transaction held open during the last commits, it failed 5 of 5 times with the same message.
+`FillDatabase` now measures after a defragmentation, which leaves no such pages. The other guess, a stale reading from concurrent calls of `refreshUsage`, was wrong: only a restore calls it from a second goroutine.

@@ -104,15 +104,21 @@ func Start(t testing.TB) *store.Store {
 // FillerPrefix starts the keys of FillDatabase.
 const FillerPrefix = "filler/"
 
-// FillDatabase writes keys outside the store until the database of server uses usedBytes. The values are small,
-// because the size in use includes the pages that the last commits have replaced, and those are freed later.
+// FillDatabase writes keys outside the store until the database of server uses usedBytes. The size in use includes the
+// pages that commits have replaced, for as long as any older read transaction is open. Defragmentation removes those, so
+// the size does not fall later.
 func FillDatabase(t testing.TB, server *embed.Etcd, usedBytes int64) {
 	t.Helper()
-	for number := 0; server.Server.Backend().SizeInUse() < usedBytes; number++ {
-		size := min(max(usedBytes-server.Server.Backend().SizeInUse(), 64<<10)/4, 32<<10)
-		_, err := server.Server.Put(t.Context(), &etcdserverpb.PutRequest{Key: fmt.Append(nil, FillerPrefix, number), Value: make([]byte, size)})
-		testrequire.NoError(t, err)
+	backend := server.Server.Backend()
+	for number := 0; backend.SizeInUse() < usedBytes; {
+		for missingBytes := usedBytes - backend.SizeInUse(); missingBytes > 0; number++ {
+			const valueBytes = 32 << 10
+			_, err := server.Server.Put(t.Context(), &etcdserverpb.PutRequest{Key: fmt.Append(nil, FillerPrefix, number), Value: make([]byte, valueBytes)})
+			testrequire.NoError(t, err)
+			missingBytes -= 2 * valueBytes // A value's pages are larger than the value.
+		}
 		server.Server.KV().Commit()
+		testrequire.NoError(t, backend.Defrag())
 	}
 }
 
