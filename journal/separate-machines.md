@@ -127,3 +127,13 @@ total loss was 33 s instead of 14 s, and the median excess was 1 s. A machine of
 
 process-per-switch.yaml at 36c7972+: 1,040 switch processes on 5 machines of 2 cores, with a controller and a collector
 sharing each of 3 machines of 1 core. 1,200 traces, gates 0, 100% conclusive, excess p99 0.42 s, acknowledgement p99 143 ms.
+
+## The questions for 0.4.0
+
+`zone-loss` at full size needs about 42 cores for its switches, so no machine of 32 can run it. Only separate machines can answer:
+
+1. Do its seven clauses hold with 100,000 switches, a real power loss, and a delay between the zones?
+2. Where does the time of `peak` go when no node competes with the stand-ins for a core, and which machines are last?
+3. Do `backlog` and `peak-outage` now meet their targets? Their last runs here did not.
+
+[where-the-time-goes.md](where-the-time-goes.md) has the answers.

@@ -120,8 +120,9 @@ func TestDemoPrintsEachVerdict(t *testing.T) {
 func TestSmokePassesAndWritesItsFiles(t *testing.T) {
 	t.Parallel()
 	reportPath, historyPath := filepath.Join(t.TempDir(), "report.json"), filepath.Join(t.TempDir(), "history.jsonl")
-	scenarioPath := filepath.Join("..", "..", "..", "scenarios", "smoke.yaml")
-	output := runCommand(t, newLabCommand(t.TempDir(), "run", scenarioPath, "--seed", scenarioSeed, "--report", reportPath, "--history", historyPath), exitSuccess)
+	scenarioPath, excerptPath := filepath.Join("..", "..", "..", "scenarios", "smoke.yaml"), filepath.Join(t.TempDir(), "excerpt.jsonl")
+	output := runCommand(t, newLabCommand(t.TempDir(), "run", scenarioPath, "--seed", scenarioSeed,
+		"--report", reportPath, "--history", historyPath, "--excerpt", excerptPath), exitSuccess)
 	var report struct {
 		ConclusiveShare float64        `json:"conclusive_share"`
 		OutcomeCounts   map[string]int `json:"outcome_counts"`
@@ -150,6 +151,13 @@ func TestSmokePassesAndWritesItsFiles(t *testing.T) {
 	if score, err := os.ReadFile(scorePath); err != nil || !bytes.Equal(score, encoded) {
 		t.Errorf("the score of the history differs from the run's report (error %v):\n%s\n%s", err, score, encoded)
 	}
+	runCommand(t, newLabCommand(t.TempDir(), "score", excerptPath), exitSuccess, "passed", "100.00% of answerable")
+}
+
+func TestStartBeforeTheEndOfTheSetUpIsRefused(t *testing.T) {
+	t.Parallel()
+	scenarioPath := writeTestFile(t, t.TempDir(), "quick.yaml", fmt.Sprintf(quickScenario, "router-2"))
+	runCommand(t, newLabCommand(t.TempDir(), "run", scenarioPath, "--start-after", "1ms"), exitError, "more than --start-after allows")
 }
 
 func TestUnmetExpectationFailsTheRun(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +22,8 @@ const maxSavedTraceCount = 1500
 type runFlags struct {
 	labFlags
 	reportPath, historyPath, attachDirectory string
-	omittedGroup, baselinePath               string
+	omittedGroup, baselinePath, excerptPath  string
+	startAfter                               time.Duration
 	operatorFaults                           bool
 }
 
@@ -39,6 +41,8 @@ func newRunCommand() *cobra.Command {
 	flags.register(command)
 	command.Flags().StringVar(&flags.reportPath, "report", "", "write the score to this file as JSON")
 	command.Flags().StringVar(&flags.historyPath, "history", "", "write every call, every fault and the ledger to this file as JSON Lines")
+	command.Flags().StringVar(&flags.excerptPath, "excerpt", "", "write the history of only the wrong, unanswered and slowest traces to this file")
+	command.Flags().DurationVar(&flags.startAfter, "start-after", 0, "start the scenario this long after the command, for faults on an operator's schedule (default: when it is set up)")
 	command.Flags().StringVar(&flags.attachDirectory, "attach", "", "use the running nodes of this directory, which prepare wrote, instead of starting any")
 	command.Flags().BoolVar(&flags.operatorFaults, "operator-faults", false, "with --attach, print the faults of controllers and collectors for the operator to apply")
 	command.Flags().StringVar(&flags.omittedGroup, "omit-group", "", "leave out the flows of this report group, and keep all else as the seed draws it")
@@ -48,8 +52,9 @@ func newRunCommand() *cobra.Command {
 }
 
 func (f *runFlags) run(command *cobra.Command, path string) error {
+	commandTime := time.Now()
 	// A path that cannot be written is reported before the run, which may take minutes.
-	for _, outputPath := range []string{f.reportPath, f.historyPath} {
+	for _, outputPath := range []string{f.reportPath, f.historyPath, f.excerptPath} {
 		if outputPath != "" && (isDirectory(outputPath) || !isDirectory(filepath.Dir(outputPath))) {
 			return fmt.Errorf("output path is %s, expected a file in an existing directory", outputPath)
 		}
@@ -64,12 +69,15 @@ func (f *runFlags) run(command *cobra.Command, path string) error {
 	}
 	options.OmittedGroup, options.Baseline = f.omittedGroup, baseline
 	options.AttachDirectory, options.OperatorFaults = f.attachDirectory, f.operatorFaults
-	options.KeepsLedger = f.historyPath != ""
+	options.KeepsLedger, options.BuildsExcerpt = f.historyPath != "", f.excerptPath != ""
+	if f.startAfter != 0 {
+		options.StartTime = commandTime.Add(f.startAfter)
+	}
 	result, err := runner.Run(command.Context(), options, nil)
 	if err == nil {
 		fmt.Fprintln(command.ErrOrStderr())
 		err = errors.Join(result.WriteSummary(command.OutOrStdout()),
-			writeFile(f.reportPath, result.Report.WriteJSON), writeFile(f.historyPath, result.History.Write))
+			writeFile(f.reportPath, result.Report.WriteJSON), writeFile(f.historyPath, result.History.Write), writeFile(f.excerptPath, result.Excerpt.Write))
 	}
 	return f.finishRun(command, options.Directory, result, err)
 }

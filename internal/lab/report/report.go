@@ -40,6 +40,8 @@ type Report struct {
 	Misses   []string `json:"misses"`
 	// Timeline shows at which load or fault the waits grow.
 	Timeline []Interval `json:"timeline"`
+	// Phases show what the traces wait for.
+	Phases []Phase `json:"phases"`
 }
 
 // Gates must all be zero.
@@ -159,6 +161,7 @@ func Build(h *history.History, result *checker.Result) *Report {
 	samples := slices.SortedFunc(slices.Values(h.Usage), func(left, right history.Usage) int { return cmp.Compare(left.Time, right.Time) })
 	r.Cost, r.Timeline = measureCost(h, samples, fullLoad), buildTimeline(result.Traces, samples, h.StoreSizes)
 	r.BusiestSwitchID, r.BusiestSwitchMarksPerSecond = result.FindBusiestSwitch()
+	r.Phases = measurePhases(result.Traces)
 	r.measureGroups(h, result.Traces)
 	r.measureAllWaits(result.Traces, h)
 	r.measureThroughput(result.Traces, h.Unjudged, fullLoad)

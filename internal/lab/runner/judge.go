@@ -3,8 +3,8 @@ package runner
 import (
 	"github.com/curiocloud/hoptrace/internal/lab/checker"
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
+	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
-	"github.com/curiocloud/hoptrace/mark"
 )
 
 // maxPartMarkCount bounds the marks of the traces that are judged together. Their ledger takes about 6 GB of memory.
@@ -23,10 +23,7 @@ func (l *Lab) judgeHistory() (*checker.Result, error) {
 	}
 	part := ledger.Part{Count: 1}
 	if len(l.history.Unjudged) > 0 {
-		part.Tags = map[mark.Tag]bool{}
-		for _, trace := range l.history.Traces {
-			part.Tags[mark.Tag(trace.Final.GetTag())] = true
-		}
+		part.Tags = history.ListTags(l.history.Traces)
 	}
 	if !l.options.KeepsLedger {
 		part.Count += markCount / maxPartMarkCount

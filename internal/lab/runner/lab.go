@@ -56,6 +56,10 @@ type Options struct {
 	Capture bool
 	// KeepsLedger leaves the whole ledger in the history, however large it is.
 	KeepsLedger bool
+	// BuildsExcerpt sets Result.Excerpt.
+	BuildsExcerpt bool
+	// StartTime, unless it is zero, is the wall-clock time of the scenario's time 0.
+	StartTime time.Time
 	// OmittedGroup, if set, is a report group whose flows and traces the run leaves out.
 	OmittedGroup string
 	// Baseline, unless it is nil, is the report with which relative targets compare.
@@ -273,8 +277,17 @@ const (
 
 // startPlan moves the plan's times to the present, and starts its flows and faults.
 func (l *Lab) startPlan() error {
+	delay := startDelay + time.Duration(len(l.Plan.Flows))*startDelayPerFlow
+	if startTime := l.options.StartTime; !startTime.IsZero() {
+		slack := time.Until(startTime) - topology.LeadTime - delay
+		if slack < 0 {
+			return fmt.Errorf("the set-up needs %s more than --start-after allows", -slack.Round(time.Millisecond))
+		}
+		l.logf("the scenario starts in %s", time.Until(startTime).Round(time.Millisecond))
+		delay += slack
+	}
 	l.mutex.Lock()
-	offset := l.clock.Now() + startDelay + time.Duration(len(l.Plan.Flows))*startDelayPerFlow
+	offset := l.clock.Now() + delay
 	l.Plan.Shift(offset)
 	l.startTime = offset + topology.LeadTime
 	l.mutex.Unlock()

@@ -25,7 +25,9 @@ const (
 
 // Result is a judged run.
 type Result struct {
-	History   *history.History
+	History *history.History
+	// Excerpt is the history of the worst traces, if Options.BuildsExcerpt is set.
+	Excerpt   *history.History
 	Judgement *checker.Result
 	Report    *report.Report
 	// SwitchStats shows whether the lab itself kept up.
@@ -64,6 +66,11 @@ func (l *Lab) finishRun(result *Result, err error) (*Result, error) {
 	}
 	if result.Judgement, err = l.judgeHistory(); err != nil {
 		return nil, err
+	}
+	if l.options.BuildsExcerpt {
+		if result.Excerpt, err = l.buildExcerpt(result.Judgement); err != nil {
+			return nil, err
+		}
 	}
 	result.Report = report.Build(result.History, result.Judgement)
 	if err := result.Report.CheckTargets(result.History.Run.Targets, l.options.Baseline); err != nil {

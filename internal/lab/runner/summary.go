@@ -17,7 +17,7 @@ const (
 	slowTraceCount  = 5
 	maxProblemCount = 20
 	maxFailureCount = 200
-	// minTimelineLength is the number of intervals from which a summary shows the groups and the timeline.
+	// minTimelineLength is the number of intervals from which a summary shows the groups, the phases and the timeline.
 	minTimelineLength = 3
 	// maxLabDelay is the lag of the stand-in network above which it distorts the waits.
 	maxLabDelay = 500 * time.Millisecond
@@ -35,13 +35,11 @@ func (r *Result) WriteSummary(writer io.Writer) error {
 	}
 	r.writeFurtherFailures(&text)
 	if len(r.Report.Timeline) >= minTimelineLength {
-		text.WriteString("\n")
-		if err := r.Report.WriteGroups(&text); err != nil {
-			return err
-		}
-		text.WriteString("\n")
-		if err := r.Report.WriteTimeline(&text); err != nil {
-			return err
+		for _, writeTable := range []func(io.Writer) error{r.Report.WriteGroups, r.Report.WritePhases, r.Report.WriteTimeline} {
+			text.WriteString("\n")
+			if err := writeTable(&text); err != nil {
+				return err
+			}
 		}
 	}
 	if len(r.Report.Targets) > 0 {
