@@ -135,5 +135,3 @@ sharing each of 3 machines of 1 core. 1,200 traces, gates 0, 100% conclusive, ex
 1. Do its seven clauses hold with 100,000 switches, a real power loss, and a delay between the zones?
 2. Where does the time of `peak` go when no node competes with the stand-ins for a core, and which machines are last?
 3. Do `backlog` and `peak-outage` now meet their targets? Their last runs here did not.
-
-[where-the-time-goes.md](where-the-time-goes.md) has the answers.
