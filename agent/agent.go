@@ -87,6 +87,12 @@ type Config struct {
 	// other, and that each probe which the switch sends has that value. Without it, collectors take no probes from this switch,
 	// and probes never name the link to it: an older datapath discards them unseen.
 	AcceptsProbeProtocol bool
+	// CountsDrops states that the datapath calls CountDrops for each packet that it drops, and NotePortChanges. It is off by default
+	// because any other datapath would show a day without drops. Without it, `hoptrace drops` says unknown; see journal/drop-history.md.
+	CountsDrops bool
+	// CollectDrops is set for a datapath that counts drops by itself. The agent calls it, without a lock, before it reads the drop
+	// history. It may block until it has passed all counts so far to tracer.CountDrops.
+	CollectDrops func(tracer *Agent)
 	// NewEpoch returns a nonzero value that this switch has never used, in earlier runs too. It defaults to 64
 	// random bits.
 	NewEpoch func() uint64
@@ -150,6 +156,7 @@ type Agent struct {
 	demand          demandPoller
 	nextMarkTime    atomic.Int64
 	receiveDrops    receiveDropLog
+	drops           dropHistory
 
 	// entryMutex lets only one caller other than a hook wait for mutex, so no hook waits behind thousands of timers.
 	entryMutex       sync.Mutex
@@ -210,6 +217,7 @@ func New(config Config) *Agent {
 	a.flushGroups = map[time.Duration]*flushGroup{}
 	a.startTime = a.now()
 	a.removals.completeSince = a.startTime
+	a.drops.startTime, a.drops.portChangesSince = a.startTime, a.startTime
 	a.nextMarkTime.Store(int64(a.startTime - switchMarkBurst))
 	a.probes.slotTime = a.startTime
 	a.stalls.latest = &stall{start: a.startTime, end: a.startTime}

@@ -280,6 +280,7 @@ func (a *Agent) DiscardAtPort(visit Visit, portName string, drop *Drop, packet *
 func (a *Agent) CountReceiveDrops(count uint64) {
 	if count > 0 {
 		a.receiveDrops.addDrops(a.now(), count)
+		a.CountDrops(&DroppedPackets{Drop: Drop{Reason: pb.DropReason_queue_full, Queue: pb.Queue_receive}, Count: count})
 	}
 }
 

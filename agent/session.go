@@ -84,6 +84,7 @@ func (s *Session) Close() {
 func (s *Session) Handle(message *pb.CollectorMessage) {
 	if message.GetRequestsDescription() {
 		description := s.agent.describe()
+		description.DropReport = s.agent.reportDrops(message.GetDropQuery())
 		s.runLocked(func() {
 			s.description = description
 			s.agent.deferCall(s.notify)

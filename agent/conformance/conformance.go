@@ -125,6 +125,8 @@ type Features struct {
 	// CompactMarks means that the switch reads and forwards the compact mark, and is a CompactReceiver. Without it, its statuses
 	// must not claim that. FullTunnel means that the fixture also has the route WithoutHeadroom.
 	CompactMarks, FullTunnel bool
+	// DropHistory means that the agent answers a DropQuery. Without it, it must give no DropReport.
+	DropHistory bool
 	// LossyLogs means that logs can be lost before they reach the agent.
 	LossyLogs bool
 	// TunnelHeaders means that the fixture sets Output.TunnelHeader. CriticalOption means that the route ToTunnel also
@@ -193,6 +195,8 @@ func ListChecks(features Features) []Check {
 		{!features.CompactMarks, Check{"NoCompactMarks", checkNoCompactMarks}},
 		{features.TunnelHeaders || features.CriticalOption, Check{"TunnelHeader", func(s *session) { checkTunnelHeader(s, features) }}},
 		{features.LossyLogs, Check{"LostLogs", checkLostLogs}},
+		{features.DropHistory, Check{"DropHistory", func(s *session) { checkDropHistory(s, features) }}},
+		{!features.DropHistory, Check{"NoDropHistory", checkNoDropHistory}},
 	} {
 		if optional.isRequired {
 			checks = append(checks, optional.Check)

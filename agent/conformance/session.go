@@ -42,6 +42,8 @@ type session struct {
 	records   map[uint32]record
 	gaps      []*pb.Gap
 	watermark *pb.Watermark
+
+	description *pb.AgentDescription
 }
 
 func (s *session) requireSuccess(operation string, err error) {
@@ -95,6 +97,9 @@ func (s *session) waitUntil(description string, isDone func() bool) {
 }
 
 func (s *session) applyMessage(message *pb.AgentMessage) {
+	if message.GetDescription() != nil {
+		s.description = message.GetDescription()
+	}
 	for _, status := range message.GetStatuses() {
 		s.status = status
 	}

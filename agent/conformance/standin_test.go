@@ -23,7 +23,7 @@ import (
 
 var standInFeatures = conformance.Features{
 	Marking: true, Probes: true, Stalls: true, FlowCounters: true, Translation: true, Fragments: true, TunnelHeaders: true, Fingerprints: true,
-	CompactMarks: true, FullTunnel: true,
+	CompactMarks: true, FullTunnel: true, DropHistory: true,
 }
 
 // defect is a violation of the contract that a standIn has on purpose.
@@ -54,6 +54,7 @@ const (
 	// marksEqualPackets sends each packet without headroom with the compact mark.
 	marksEqualPackets
 	ignoresOuterTTL
+	countsDropsTwice
 )
 
 // probelessDatapath accepts requests for probes, and sends none.
@@ -237,6 +238,9 @@ func (s *standIn) SendFromTunnelWithTTL(outerTTL uint8, frame []byte) error {
 }
 
 func (s *standIn) SendFromPort(frame []byte) error {
+	if s.defect == countsDropsTwice {
+		_ = s.ReceiveFromPort(conformance.SourcePortName, conformance.Denied.BuildFrame(0)) // The next call has the same error.
+	}
 	return s.ReceiveFromPort(conformance.SourcePortName, frame)
 }
 
@@ -255,7 +259,7 @@ func (s *standIn) SetPaused(isPaused bool) error {
 func (s *standIn) Restart() error {
 	config := agent.Config{
 		Clock: agent.NewSystemClock(), ArmPerTrace: !s.armAhead, HooksAllPackets: s.defect != hasNoFlowCounters, HasFingerprints: true, HasCompactMarks: true,
-		AcceptsProbeProtocol: true,
+		AcceptsProbeProtocol: true, CountsDrops: true,
 	}
 	if s.hasOffload {
 		s.agent = s.StartOffloadingAgent(config, agent.New)
@@ -336,7 +340,7 @@ func TestChecksRejectDefects(t *testing.T) {
 		"FlowCounts": countsTwice, "ProbeFlowCounts": countsTwice, "TranslatedFlowCounts": countsTwice, "FragmentFlowCounts": countsTwice, "FirstHopFlowCounts": hasNoFlowCounters,
 		"Fingerprints": countsTwice, "RequestedFingerprints": countsTwice, "PausedFingerprints": drainsEarly, "FingerprintBurst": skipsUnmarked, "NoFingerprints": noDefect,
 		"CompactForwarding": sendsOrdinaryTTL, "OrdinaryTTLs": acceptsHighTTLs, "CompactOutcomes": ignoresOuterTTL, "PausedCompactWatermark": drainsEarly,
-		"CompactKeys": marksEqualPackets, "NoCompactMarks": noDefect,
+		"CompactKeys": marksEqualPackets, "NoCompactMarks": noDefect, "DropHistory": countsDropsTwice, "NoDropHistory": noDefect,
 		"PausedWatermark": drainsEarly, "FailedSend": ignoresSendErrors, "Restart": reusesEpoch, "LeaseAndRelease": reusesEpoch, "Forwarding": resetsHopIndex,
 	} {
 		if runCheck(t, checks, checkName, func(t *testing.T) *standIn { return startStandIn(t, false, builtIn) }) == "" {

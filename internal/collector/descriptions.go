@@ -30,7 +30,7 @@ func (s controllerService) DescribeAgents(
 	var requests sync.WaitGroup
 	for switchID, address := range request.Msg.GetAgentAddresses() {
 		requests.Go(func() {
-			description, err := s.collector.describeAgent(ctx, switchID, address)
+			description, err := s.collector.describeAgent(ctx, switchID, address, request.Msg.GetDropQuery())
 			answer := &pb.AgentAnswer{Description: description}
 			if err != nil {
 				// Package tls exports no type for a received alert.
@@ -50,7 +50,7 @@ func (s controllerService) DescribeAgents(
 }
 
 // describeAgent returns nil and no error for an agent that answers without a description.
-func (c *Collector) describeAgent(ctx context.Context, switchID, address string) (*pb.AgentDescription, error) {
+func (c *Collector) describeAgent(ctx context.Context, switchID, address string, dropQuery *pb.DropQuery) (*pb.AgentDescription, error) {
 	deadline := time.Now().Add(descriptionTimeout)
 	dialContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -62,7 +62,7 @@ func (c *Collector) describeAgent(ctx context.Context, switchID, address string)
 	connection, reply := wire.NewConn(tls.Client(socket, c.config.Credentials.ResumingAgentClientConfig(switchID))), &pb.AgentMessage{}
 	if err = socket.SetDeadline(deadline); err == nil {
 		// Every agent answers the release of tag 0, and not before its description.
-		err = connection.Send(&pb.CollectorMessage{RequestsDescription: true, Releases: []*pb.Release{{}}})
+		err = connection.Send(&pb.CollectorMessage{RequestsDescription: true, DropQuery: dropQuery, Releases: []*pb.Release{{}}})
 	}
 	if err == nil {
 		err = connection.Receive(reply)

@@ -295,7 +295,7 @@ func (s *AgentSettings) applyTo(config agent.Config) agent.Config {
 		config.Signer, config.DatapathUptime = nil, 0
 		return config
 	}
-	config.HooksAllPackets, config.ReportsDeliveriesFirst, config.CountsPrefixes, config.HasFingerprints = true, true, true, true
+	config.HooksAllPackets, config.ReportsDeliveriesFirst, config.CountsPrefixes, config.HasFingerprints, config.CountsDrops = true, true, true, true, true
 	config.KeepsUnmarkedVisits, config.AcceptsProbeProtocol, config.HasCompactMarks = true, true, !s.OmitsCompactMarks
 	return config
 }

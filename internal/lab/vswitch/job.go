@@ -136,6 +136,7 @@ func (s *Switch) discard(j *job, site Site, cause loss) {
 	isReported := site == SiteHop && cause.hasReason()
 	if isReported {
 		j.reportDiscard(&cause)
+		s.countDrop(j, &cause)
 	}
 	s.recordLoss(j, site, &cause, isReported)
 	s.finish(j)

@@ -66,6 +66,7 @@ func (s *Switch) Apply(tables Tables) error {
 		return fmt.Errorf("switch %s: %w", s.config.ID, err)
 	}
 	s.mutex.Lock()
+	defer s.preparePortNoticeLocked(tables.Ports, false)()
 	defer s.mutex.Unlock()
 	s.ports.put(tables.Ports)
 	for _, route := range tables.Routes {
@@ -91,6 +92,7 @@ func (s *Switch) Apply(tables Tables) error {
 // It ignores tables.Settings and keys that the switch does not have.
 func (s *Switch) Remove(tables Tables) {
 	s.mutex.Lock()
+	defer s.preparePortNoticeLocked(tables.Ports, true)()
 	removedPorts := s.ports.remove(tables.Ports)
 	for _, route := range tables.Routes {
 		s.routes.remove(route.Network, route.Match)

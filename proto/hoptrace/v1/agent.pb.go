@@ -34,8 +34,10 @@ type CollectorMessage struct {
 	// Unless it is 0, the agent sends a heartbeat whenever it has sent nothing for this long, until a message has another value.
 	// A heartbeat is a HopStatus without any field. An agent of 0.3.0 sends none.
 	HeartbeatInterval *int64 `protobuf:"varint,160,opt,name=heartbeat_interval,json=heartbeatInterval,proto3,oneof" json:"heartbeat_interval,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With requests_description, the description has a drop_report if the agent keeps a drop history.
+	DropQuery     *DropQuery `protobuf:"bytes,360,opt,name=drop_query,json=dropQuery,proto3" json:"drop_query,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectorMessage) Reset() {
@@ -108,6 +110,13 @@ func (x *CollectorMessage) GetHeartbeatInterval() int64 {
 		return *x.HeartbeatInterval
 	}
 	return 0
+}
+
+func (x *CollectorMessage) GetDropQuery() *DropQuery {
+	if x != nil {
+		return x.DropQuery
+	}
+	return nil
 }
 
 type AgentMessage struct {
@@ -1987,7 +1996,7 @@ var File_hoptrace_v1_agent_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x17hoptrace/v1/agent.proto\x12\vhoptrace.v1\x1a\x17hoptrace/v1/check.proto\x1a\x18hoptrace/v1/record.proto\x1a\x18hoptrace/v1/signed.proto\"\xe9\x02\n" +
+	"\x17hoptrace/v1/agent.proto\x12\vhoptrace.v1\x1a\x17hoptrace/v1/check.proto\x1a\x17hoptrace/v1/drops.proto\x1a\x18hoptrace/v1/record.proto\x1a\x18hoptrace/v1/signed.proto\"\xa1\x03\n" +
 	"\x10CollectorMessage\x126\n" +
 	"\n" +
 	"subscribes\x18\x01 \x03(\v2\x16.hoptrace.v1.SubscribeR\n" +
@@ -1996,7 +2005,9 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\breleases\x18\x03 \x03(\v2\x14.hoptrace.v1.ReleaseR\breleases\x12*\n" +
 	"\x0econnection_age\x18\x04 \x01(\x03H\x00R\rconnectionAge\x88\x01\x01\x122\n" +
 	"\x14requests_description\x18\x91\x01 \x01(\bR\x13requestsDescription\x123\n" +
-	"\x12heartbeat_interval\x18\xa0\x01 \x01(\x03H\x01R\x11heartbeatInterval\x88\x01\x01B\x11\n" +
+	"\x12heartbeat_interval\x18\xa0\x01 \x01(\x03H\x01R\x11heartbeatInterval\x88\x01\x01\x126\n" +
+	"\n" +
+	"drop_query\x18\xe8\x02 \x01(\v2\x16.hoptrace.v1.DropQueryR\tdropQueryB\x11\n" +
 	"\x0f_connection_ageB\x15\n" +
 	"\x13_heartbeat_interval\"\xb8\x01\n" +
 	"\fAgentMessage\x122\n" +
@@ -2220,58 +2231,60 @@ var file_hoptrace_v1_agent_proto_goTypes = []any{
 	(*CommittedSampler)(nil), // 15: hoptrace.v1.CommittedSampler
 	(*UsageReceipt)(nil),     // 16: hoptrace.v1.UsageReceipt
 	(*FinalUsage)(nil),       // 17: hoptrace.v1.FinalUsage
-	(*RecordBatch)(nil),      // 18: hoptrace.v1.RecordBatch
-	(*AgentDescription)(nil), // 19: hoptrace.v1.AgentDescription
-	(*NetworkFlow)(nil),      // 20: hoptrace.v1.NetworkFlow
-	(*SignedMessage)(nil),    // 21: hoptrace.v1.SignedMessage
-	(*Flow)(nil),             // 22: hoptrace.v1.Flow
-	(*Range)(nil),            // 23: hoptrace.v1.Range
-	(*PacketFilter)(nil),     // 24: hoptrace.v1.PacketFilter
-	(ArmState)(0),            // 25: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),    // 26: hoptrace.v1.SamplerStatus
-	(*AddressPeriod)(nil),    // 27: hoptrace.v1.AddressPeriod
+	(*DropQuery)(nil),        // 18: hoptrace.v1.DropQuery
+	(*RecordBatch)(nil),      // 19: hoptrace.v1.RecordBatch
+	(*AgentDescription)(nil), // 20: hoptrace.v1.AgentDescription
+	(*NetworkFlow)(nil),      // 21: hoptrace.v1.NetworkFlow
+	(*SignedMessage)(nil),    // 22: hoptrace.v1.SignedMessage
+	(*Flow)(nil),             // 23: hoptrace.v1.Flow
+	(*Range)(nil),            // 24: hoptrace.v1.Range
+	(*PacketFilter)(nil),     // 25: hoptrace.v1.PacketFilter
+	(ArmState)(0),            // 26: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),    // 27: hoptrace.v1.SamplerStatus
+	(*AddressPeriod)(nil),    // 28: hoptrace.v1.AddressPeriod
 }
 var file_hoptrace_v1_agent_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.CollectorMessage.subscribes:type_name -> hoptrace.v1.Subscribe
 	9,  // 1: hoptrace.v1.CollectorMessage.fetches:type_name -> hoptrace.v1.Fetch
 	10, // 2: hoptrace.v1.CollectorMessage.releases:type_name -> hoptrace.v1.Release
-	11, // 3: hoptrace.v1.AgentMessage.statuses:type_name -> hoptrace.v1.HopStatus
-	18, // 4: hoptrace.v1.AgentMessage.batches:type_name -> hoptrace.v1.RecordBatch
-	19, // 5: hoptrace.v1.AgentMessage.description:type_name -> hoptrace.v1.AgentDescription
-	3,  // 6: hoptrace.v1.Subscribe.samplers:type_name -> hoptrace.v1.Sampler
-	4,  // 7: hoptrace.v1.Subscribe.counters:type_name -> hoptrace.v1.Counter
-	20, // 8: hoptrace.v1.Subscribe.fingerprint_scopes:type_name -> hoptrace.v1.NetworkFlow
-	5,  // 9: hoptrace.v1.Subscribe.fingerprint_queries:type_name -> hoptrace.v1.FingerprintQuery
-	21, // 10: hoptrace.v1.Subscribe.committed_grants:type_name -> hoptrace.v1.SignedMessage
-	6,  // 11: hoptrace.v1.Subscribe.claims:type_name -> hoptrace.v1.Claim
-	7,  // 12: hoptrace.v1.Subscribe.address_checks:type_name -> hoptrace.v1.AddressCheck
-	22, // 13: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
-	23, // 14: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
-	24, // 15: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
-	20, // 16: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
-	24, // 17: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
-	20, // 18: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
-	20, // 19: hoptrace.v1.Claim.flow:type_name -> hoptrace.v1.NetworkFlow
-	25, // 20: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
-	26, // 21: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
-	13, // 22: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
-	8,  // 23: hoptrace.v1.HopStatus.claims:type_name -> hoptrace.v1.ClaimStatus
-	27, // 24: hoptrace.v1.HopStatus.address_periods:type_name -> hoptrace.v1.AddressPeriod
-	4,  // 25: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
-	12, // 26: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
-	12, // 27: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
-	20, // 28: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
-	21, // 29: hoptrace.v1.EndedEpoch.receipt:type_name -> hoptrace.v1.SignedMessage
-	15, // 30: hoptrace.v1.CommittedGrants.samplers:type_name -> hoptrace.v1.CommittedSampler
-	3,  // 31: hoptrace.v1.CommittedSampler.selection:type_name -> hoptrace.v1.Sampler
-	23, // 32: hoptrace.v1.CommittedSampler.grants:type_name -> hoptrace.v1.Range
-	17, // 33: hoptrace.v1.UsageReceipt.usages:type_name -> hoptrace.v1.FinalUsage
-	23, // 34: hoptrace.v1.FinalUsage.used_ids:type_name -> hoptrace.v1.Range
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	18, // 3: hoptrace.v1.CollectorMessage.drop_query:type_name -> hoptrace.v1.DropQuery
+	11, // 4: hoptrace.v1.AgentMessage.statuses:type_name -> hoptrace.v1.HopStatus
+	19, // 5: hoptrace.v1.AgentMessage.batches:type_name -> hoptrace.v1.RecordBatch
+	20, // 6: hoptrace.v1.AgentMessage.description:type_name -> hoptrace.v1.AgentDescription
+	3,  // 7: hoptrace.v1.Subscribe.samplers:type_name -> hoptrace.v1.Sampler
+	4,  // 8: hoptrace.v1.Subscribe.counters:type_name -> hoptrace.v1.Counter
+	21, // 9: hoptrace.v1.Subscribe.fingerprint_scopes:type_name -> hoptrace.v1.NetworkFlow
+	5,  // 10: hoptrace.v1.Subscribe.fingerprint_queries:type_name -> hoptrace.v1.FingerprintQuery
+	22, // 11: hoptrace.v1.Subscribe.committed_grants:type_name -> hoptrace.v1.SignedMessage
+	6,  // 12: hoptrace.v1.Subscribe.claims:type_name -> hoptrace.v1.Claim
+	7,  // 13: hoptrace.v1.Subscribe.address_checks:type_name -> hoptrace.v1.AddressCheck
+	23, // 14: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
+	24, // 15: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
+	25, // 16: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
+	21, // 17: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
+	25, // 18: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
+	21, // 19: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
+	21, // 20: hoptrace.v1.Claim.flow:type_name -> hoptrace.v1.NetworkFlow
+	26, // 21: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
+	27, // 22: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
+	13, // 23: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
+	8,  // 24: hoptrace.v1.HopStatus.claims:type_name -> hoptrace.v1.ClaimStatus
+	28, // 25: hoptrace.v1.HopStatus.address_periods:type_name -> hoptrace.v1.AddressPeriod
+	4,  // 26: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
+	12, // 27: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
+	12, // 28: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
+	21, // 29: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
+	22, // 30: hoptrace.v1.EndedEpoch.receipt:type_name -> hoptrace.v1.SignedMessage
+	15, // 31: hoptrace.v1.CommittedGrants.samplers:type_name -> hoptrace.v1.CommittedSampler
+	3,  // 32: hoptrace.v1.CommittedSampler.selection:type_name -> hoptrace.v1.Sampler
+	24, // 33: hoptrace.v1.CommittedSampler.grants:type_name -> hoptrace.v1.Range
+	17, // 34: hoptrace.v1.UsageReceipt.usages:type_name -> hoptrace.v1.FinalUsage
+	24, // 35: hoptrace.v1.FinalUsage.used_ids:type_name -> hoptrace.v1.Range
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_agent_proto_init() }
@@ -2280,6 +2293,7 @@ func file_hoptrace_v1_agent_proto_init() {
 		return
 	}
 	file_hoptrace_v1_check_proto_init()
+	file_hoptrace_v1_drops_proto_init()
 	file_hoptrace_v1_record_proto_init()
 	file_hoptrace_v1_signed_proto_init()
 	file_hoptrace_v1_agent_proto_msgTypes[0].OneofWrappers = []any{}

@@ -225,9 +225,11 @@ func (x *Limitation) GetDetail() string {
 
 // AgentDescription is what an agent knows of its switch.
 type AgentDescription struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
-	Limitations   []*Limitation          `protobuf:"bytes,2,rep,name=limitations,proto3" json:"limitations,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Version     string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Limitations []*Limitation          `protobuf:"bytes,2,rep,name=limitations,proto3" json:"limitations,omitempty"`
+	// The answer to CollectorMessage.drop_query.
+	DropReport    *DropReport `protobuf:"bytes,360,opt,name=drop_report,json=dropReport,proto3" json:"drop_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,13 @@ func (x *AgentDescription) GetVersion() string {
 func (x *AgentDescription) GetLimitations() []*Limitation {
 	if x != nil {
 		return x.Limitations
+	}
+	return nil
+}
+
+func (x *AgentDescription) GetDropReport() *DropReport {
+	if x != nil {
+		return x.DropReport
 	}
 	return nil
 }
@@ -477,8 +486,10 @@ type DescribeAgentsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By switch ID.
 	AgentAddresses map[string]string `protobuf:"bytes,1,rep,name=agent_addresses,json=agentAddresses,proto3" json:"agent_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Optional. It is sent to each of them.
+	DropQuery     *DropQuery `protobuf:"bytes,360,opt,name=drop_query,json=dropQuery,proto3" json:"drop_query,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeAgentsRequest) Reset() {
@@ -514,6 +525,13 @@ func (*DescribeAgentsRequest) Descriptor() ([]byte, []int) {
 func (x *DescribeAgentsRequest) GetAgentAddresses() map[string]string {
 	if x != nil {
 		return x.AgentAddresses
+	}
+	return nil
+}
+
+func (x *DescribeAgentsRequest) GetDropQuery() *DropQuery {
+	if x != nil {
+		return x.DropQuery
 	}
 	return nil
 }
@@ -630,7 +648,7 @@ var File_hoptrace_v1_check_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_check_proto_rawDesc = "" +
 	"\n" +
-	"\x17hoptrace/v1/check.proto\x12\vhoptrace.v1\"\xa9\x01\n" +
+	"\x17hoptrace/v1/check.proto\x12\vhoptrace.v1\x1a\x17hoptrace/v1/drops.proto\"\xa9\x01\n" +
 	"\n" +
 	"Limitation\x122\n" +
 	"\x05topic\x18\x01 \x01(\x0e2\x1c.hoptrace.v1.LimitationTopicR\x05topic\x12\x1f\n" +
@@ -638,10 +656,12 @@ const file_hoptrace_v1_check_proto_rawDesc = "" +
 	"isBlocking\x12\x16\n" +
 	"\x06effect\x18\x03 \x01(\tR\x06effect\x12\x16\n" +
 	"\x06remedy\x18\x04 \x01(\tR\x06remedy\x12\x16\n" +
-	"\x06detail\x18\x05 \x01(\tR\x06detail\"g\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\"\xa2\x01\n" +
 	"\x10AgentDescription\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x129\n" +
-	"\vlimitations\x18\x02 \x03(\v2\x17.hoptrace.v1.LimitationR\vlimitations\"\xc9\x01\n" +
+	"\vlimitations\x18\x02 \x03(\v2\x17.hoptrace.v1.LimitationR\vlimitations\x129\n" +
+	"\vdrop_report\x18\xe8\x02 \x01(\v2\x17.hoptrace.v1.DropReportR\n" +
+	"dropReport\"\xc9\x01\n" +
 	"\vSwitchCheck\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12=\n" +
 	"\ftraceability\x18\x02 \x01(\x0e2\x19.hoptrace.v1.TraceabilityR\ftraceability\x12#\n" +
@@ -656,9 +676,11 @@ const file_hoptrace_v1_check_proto_rawDesc = "" +
 	"\x15CheckSwitchesResponse\x120\n" +
 	"\x06checks\x18\x01 \x03(\v2\x18.hoptrace.v1.SwitchCheckR\x06checks\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12!\n" +
-	"\fswitch_count\x18\x03 \x01(\rR\vswitchCount\"\xbb\x01\n" +
+	"\fswitch_count\x18\x03 \x01(\rR\vswitchCount\"\xf3\x01\n" +
 	"\x15DescribeAgentsRequest\x12_\n" +
-	"\x0fagent_addresses\x18\x01 \x03(\v26.hoptrace.v1.DescribeAgentsRequest.AgentAddressesEntryR\x0eagentAddresses\x1aA\n" +
+	"\x0fagent_addresses\x18\x01 \x03(\v26.hoptrace.v1.DescribeAgentsRequest.AgentAddressesEntryR\x0eagentAddresses\x126\n" +
+	"\n" +
+	"drop_query\x18\xe8\x02 \x01(\v2\x16.hoptrace.v1.DropQueryR\tdropQuery\x1aA\n" +
 	"\x13AgentAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xba\x01\n" +
@@ -715,22 +737,26 @@ var file_hoptrace_v1_check_proto_goTypes = []any{
 	(*AgentAnswer)(nil),            // 9: hoptrace.v1.AgentAnswer
 	nil,                            // 10: hoptrace.v1.DescribeAgentsRequest.AgentAddressesEntry
 	nil,                            // 11: hoptrace.v1.DescribeAgentsResponse.AnswersEntry
+	(*DropReport)(nil),             // 12: hoptrace.v1.DropReport
+	(*DropQuery)(nil),              // 13: hoptrace.v1.DropQuery
 }
 var file_hoptrace_v1_check_proto_depIdxs = []int32{
 	1,  // 0: hoptrace.v1.Limitation.topic:type_name -> hoptrace.v1.LimitationTopic
 	2,  // 1: hoptrace.v1.AgentDescription.limitations:type_name -> hoptrace.v1.Limitation
-	0,  // 2: hoptrace.v1.SwitchCheck.traceability:type_name -> hoptrace.v1.Traceability
-	2,  // 3: hoptrace.v1.SwitchCheck.limitations:type_name -> hoptrace.v1.Limitation
-	4,  // 4: hoptrace.v1.CheckSwitchesResponse.checks:type_name -> hoptrace.v1.SwitchCheck
-	10, // 5: hoptrace.v1.DescribeAgentsRequest.agent_addresses:type_name -> hoptrace.v1.DescribeAgentsRequest.AgentAddressesEntry
-	11, // 6: hoptrace.v1.DescribeAgentsResponse.answers:type_name -> hoptrace.v1.DescribeAgentsResponse.AnswersEntry
-	3,  // 7: hoptrace.v1.AgentAnswer.description:type_name -> hoptrace.v1.AgentDescription
-	9,  // 8: hoptrace.v1.DescribeAgentsResponse.AnswersEntry.value:type_name -> hoptrace.v1.AgentAnswer
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 2: hoptrace.v1.AgentDescription.drop_report:type_name -> hoptrace.v1.DropReport
+	0,  // 3: hoptrace.v1.SwitchCheck.traceability:type_name -> hoptrace.v1.Traceability
+	2,  // 4: hoptrace.v1.SwitchCheck.limitations:type_name -> hoptrace.v1.Limitation
+	4,  // 5: hoptrace.v1.CheckSwitchesResponse.checks:type_name -> hoptrace.v1.SwitchCheck
+	10, // 6: hoptrace.v1.DescribeAgentsRequest.agent_addresses:type_name -> hoptrace.v1.DescribeAgentsRequest.AgentAddressesEntry
+	13, // 7: hoptrace.v1.DescribeAgentsRequest.drop_query:type_name -> hoptrace.v1.DropQuery
+	11, // 8: hoptrace.v1.DescribeAgentsResponse.answers:type_name -> hoptrace.v1.DescribeAgentsResponse.AnswersEntry
+	3,  // 9: hoptrace.v1.AgentAnswer.description:type_name -> hoptrace.v1.AgentDescription
+	9,  // 10: hoptrace.v1.DescribeAgentsResponse.AnswersEntry.value:type_name -> hoptrace.v1.AgentAnswer
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_check_proto_init() }
@@ -738,6 +764,7 @@ func file_hoptrace_v1_check_proto_init() {
 	if File_hoptrace_v1_check_proto != nil {
 		return
 	}
+	file_hoptrace_v1_drops_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
