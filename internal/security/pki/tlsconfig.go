@@ -62,7 +62,8 @@ func (c *Credentials) AgentServerConfig() *tls.Config {
 func (c *Credentials) AgentClientConfig(switchID string) *tls.Config {
 	config := c.ClientConfig(Identity{Role: RoleAgent, Name: switchID})
 	config.NextProtos = []string{wire.ProtocolName}
-	config.CurvePreferences = []tls.CurveID{tls.X25519}
+	// crypto/tls generates a P-256 key from a table, five times as fast as an X25519 key.
+	config.CurvePreferences = []tls.CurveID{tls.CurveP256}
 	verifyIdentity := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if switchID == "" {
