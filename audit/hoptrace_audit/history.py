@@ -17,7 +17,7 @@ from .record import Json
 IMMUTABLE_FIELDS = ("request", "tag", "tenant", "submitter", "submit_time")
 VERDICT_FIELDS = ("verdict", "verdict_time")
 # These may differ between versions.
-WORDING_FIELDS = ("summary", "next_step")
+WORDING_FIELDS = ("summary", "next_step", "lead")
 SECONDS_BY_UNIT = {"ms": 0.001, "s": 1, "m": 60, "h": 3600}
 # A switch can be taken for failed until this many seconds after its fault.
 FAULT_AFTERMATH = 8

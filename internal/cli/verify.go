@@ -155,8 +155,10 @@ func checkWording(trace *pb.Trace, stored *pb.Wording) error {
 		return fmt.Errorf("wording.headline is %q, but this version words it as %q", stored.GetHeadline(), explain.FormatHeadline(trace))
 	case stored.GetFormNextStep() != "" && stored.GetFormNextStep() != explain.FormatNextStepWith(trace, explain.FormLabels):
 		return fmt.Errorf("wording.form_next_step is %q, but this version words it as %q", stored.GetFormNextStep(), explain.FormatNextStepWith(trace, explain.FormLabels))
-	case stored.GetSummary()+stored.GetNextStep() != "":
-		return errors.New("wording has a summary or a next_step, which an export has only beside it")
+	case trace.GetLead() != nil && !proto.Equal(trace.GetLead(), explain.FormatLead(trace)):
+		return fmt.Errorf("lead is {%v}, but this version words it as {%v}", trace.GetLead(), explain.FormatLead(trace))
+	case stored.GetSummary()+stored.GetNextStep() != "" || stored.GetLead() != nil:
+		return errors.New("wording has a lead, a summary or a next_step, which an export has only beside it")
 	}
 	return nil
 }

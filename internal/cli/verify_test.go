@@ -74,6 +74,7 @@ func TestVerifyRejectsAlteredExports(t *testing.T) {
 		"10.9.9.9":       func(trace *pb.Trace) { trace.Request.Flow.DestinationAddress = "10.9.9.9" },
 		"summary is":     func(trace *pb.Trace) { trace.Summary = "No loss." },
 		"next_step is":   func(trace *pb.Trace) { trace.NextStep = "Replace router-2." },
+		"lead is":        func(trace *pb.Trace) { trace.Lead.Where = "At router-2." },
 		"headline is":    func(trace *pb.Trace) { trace.Wording.Headline = "No loss." },
 		"form_next_step": func(trace *pb.Trace) { trace.Wording.FormNextStep = "Replace router-2." },
 		"only beside it": func(trace *pb.Trace) { trace.Wording.Summary = "No loss." },

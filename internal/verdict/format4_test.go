@@ -3,6 +3,8 @@ package verdict_test
 import (
 	"compress/gzip"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
@@ -25,6 +27,11 @@ func TestFormat4VerdictsVerifyAndKeepTheirWording(t *testing.T) {
 	for index, trace := range traces {
 		if err := verdict.Verify(trace.GetVerdict(), trace.GetEvidence()); err != nil {
 			t.Errorf("trace %d: %v", index, err)
+		}
+		if lead := explain.FormatLead(trace); slices.ContainsFunc([]string{lead.GetWhat(), lead.GetWhere(), lead.GetAction(), lead.GetCustomer()}, func(line string) bool {
+			return !strings.HasSuffix(line, ".")
+		}) {
+			t.Errorf("trace %d: lead = %v, expected four lines of whole sentences", index, lead)
 		}
 		if summary := explain.FormatSummary(trace); summary != trace.GetSummary() {
 			t.Errorf("trace %d: summary = %q, expected %q", index, summary, trace.GetSummary())

@@ -76,7 +76,7 @@ func (f *Filter) Redact(ctx context.Context, trace *pb.Trace, progress *pb.Progr
 	}
 	if trace.GetIsRedacted() || r.isNearEndLost || r.isSenderLost || !r.ownsRecords() || r.isIdleWithUnknownPeer() {
 		trace.Evidence, trace.LateRecords, trace.IsRedacted = nil, nil, true
-		trace.Wording, trace.Summary, trace.NextStep = nil, "", ""
+		trace.Wording, trace.Lead, trace.Summary, trace.NextStep = nil, nil, "", ""
 		removeDropDetails(directions)
 	}
 	return r.err

@@ -3,6 +3,7 @@ package web_test
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,8 +12,12 @@ import (
 	"syscall"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
 	"github.com/curiocloud/hoptrace/internal/lab/labcli"
 	"github.com/curiocloud/hoptrace/internal/testutil/slowtest"
+	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // programVariable makes the test binary act as hoptrace-lab, also in the nodes that it starts.
@@ -81,15 +86,15 @@ func TestPageAndCommandLineAgreeOnARealCluster(t *testing.T) {
 	tab.baseURL = cluster.find(`page is at (\S+)`)[0]
 	tab.signIn("/", cluster.runShell("", `printf %s "$HOPTRACE_TOKEN"`, 0))
 	flows := []struct {
-		name, expectedText string
-		exitCode           int
-		id                 string
+		name, expectedText, expectedLead string
+		exitCode                         int
+		id                               string
 	}{
-		{name: "healthy", expectedText: "Reply: all "},
-		{name: "denied", expectedText: "denied at host-3: rule 120", exitCode: 3},
-		{name: "loop", expectedText: "in the loop router-1 -> router-2 -> router-1", exitCode: 4},
-		{name: "idle", expectedText: "no_traffic", exitCode: 5},
-		{name: "branches", expectedText: "dropped between router-4 and gateway-1", exitCode: 4},
+		{name: "healthy", expectedText: "Reply: all ", expectedLead: "No loss in "},
+		{name: "denied", expectedText: "denied at host-3: rule 120", expectedLead: "At host-3: refused by rule 120", exitCode: 3},
+		{name: "loop", expectedText: "in the loop router-1 -> router-2 -> router-1", expectedLead: "Switch owner: fix the forwarding loop", exitCode: 4},
+		{name: "idle", expectedText: "no_traffic", expectedLead: "We saw no such traffic", exitCode: 5},
+		{name: "branches", expectedText: "dropped between router-4 and gateway-1", expectedLead: "Underlay team: ", exitCode: 4},
 	}
 	for index, flow := range flows {
 		request := cluster.find(`# ` + flow.name + `\n.* --vm (\S+) .* --flow '(.*)'`)
@@ -112,10 +117,21 @@ func TestPageAndCommandLineAgreeOnARealCluster(t *testing.T) {
 		tab.waitForText("#verdict", flow.expectedText)
 		tab.waitForText("#evidence", "confirmed armed")
 		tab.inspectPage("cluster-" + flow.name)
-		if text := cluster.runShell("", "hoptrace watch "+flow.id, flow.exitCode); !strings.Contains(text, tab.evaluate("document.querySelector('.headline').textContent")) {
+		text := cluster.runShell("", "hoptrace watch "+flow.id, flow.exitCode)
+		if !strings.Contains(text, tab.evaluate("document.querySelector('.headline').textContent")) {
 			t.Errorf("%s: the command line words the verdict differently:\n%s", flow.name, text)
 		}
 		export := tab.evaluate("fetch(location.pathname + '/export').then((response) => response.text())")
+		var exported pb.Trace
+		testrequire.NoError(t, protojson.Unmarshal([]byte(export), &exported))
+		lead := exported.GetLead()
+		for index, line := range []string{lead.GetWhat(), lead.GetWhere(), lead.GetAction(), lead.GetCustomer()} {
+			tab.waitForText(fmt.Sprintf(".lead dd:nth-of-type(%d)", index+1), line)
+			if line == "" || !strings.HasSuffix(strings.Split(text, "\n")[2+index], line) {
+				t.Errorf("%s: line %d of the API's lead is %q, expected that of the command line:\n%s", flow.name, index+1, line, text)
+			}
+		}
+		tab.waitForText(".lead", flow.expectedLead)
 		cluster.runShell(export, "hoptrace verify -", 0)
 		cluster.runShell(strings.ReplaceAll(export, `"marked_count": `, `"marked_count": 1`), "hoptrace verify -", 6)
 	}

@@ -5,7 +5,6 @@ import (
 	"io"
 	"mime"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -15,8 +14,6 @@ import (
 	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
-
-var leadingClause = regexp.MustCompile(`^.*?(?:[;.] |$)`)
 
 type pathView struct {
 	explain.Path
@@ -34,9 +31,9 @@ type progressView struct {
 
 type tracePage struct {
 	frame
-	Trace *pb.Trace
-	// LeadingClause and OtherClauses are the headline.
-	LeadingClause, OtherClauses string
+	Trace    *pb.Trace
+	Lead     *pb.Lead
+	Headline string
 	// Paths has first the direction that leads the headline.
 	Paths    []pathView
 	Progress progressView
@@ -72,9 +69,7 @@ func (s *server) showTrace(writer http.ResponseWriter, request *http.Request) er
 	if len(page.Paths) > 1 && page.Paths[1].IsLeading {
 		slices.Reverse(page.Paths)
 	}
-	headline := explain.FormatHeadline(trace)
-	page.LeadingClause = leadingClause.FindString(headline)
-	page.OtherClauses = headline[len(page.LeadingClause):]
+	page.Lead, page.Headline = explain.FormatLead(trace), explain.FormatHeadline(trace)
 	render(s, writer, http.StatusOK, "trace", page)
 	return nil
 }

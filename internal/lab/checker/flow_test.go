@@ -222,7 +222,19 @@ func TestTheLargestGroupDecides(t *testing.T) {
 		}
 	}
 	const dropped, inconclusive = pb.Outcome_dropped, pb.Outcome_inconclusive
+	addLead := func(what, where, action string) func(*fixture) {
+		return func(f *fixture) {
+			addUnproven(11, dropped, "c did not answer.", "Check c.")(f)
+			f.trace.Final.Lead = &pb.Lead{What: what, Where: where, Action: action, Customer: "We are investigating."}
+		}
+	}
 	runGateCases(t, WrongVerdict, []gateCase{
+		{"the lead has the unproven group", droppedAtB, addLead("11 of 21 are unproven.", "At c.", "Check c."), ""},
+		{"the lead's location omits it", droppedAtB, addLead("11 of 21 are unproven.", "At b.", "Check c."), "the lead's location"},
+		{"the lead's action omits it", droppedAtB, addLead("11 of 21 are unproven.", "At c.", "Inspect b."), "the lead's action"},
+		{"the lead has two figures", droppedAtB, addLead("11 of 21 are unproven, and 3% lost.", "At c.", "Check c."), "2 figures"},
+		{"the lead has a long line", droppedAtB, addLead(strings.Repeat("Lost. ", 25)+"Lost.", "At c.", "Check c."), "26 words"},
+		{"the lead lacks a line", droppedAtB, addLead("", "At c.", "Check c."), "0 words"},
 		{"the site is largest", droppedAtB, addUnproven(9, dropped, "Dropped at b.", "Inspect b: it lost them."), ""},
 		{"the next step names the rule", deniedAtB, addUnproven(9, pb.Outcome_denied, "Denied at b.", "Change rule-1."), ""},
 		{"the headline omits the site", droppedAtB, addUnproven(9, dropped, "c did not answer.", "Inspect b."), "the headline"},

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -16,7 +17,7 @@ type packetGroup struct {
 	names       []string
 }
 
-// checkWording checks that the headline and the next step address a largest group of packets, and that the headline of a
+// checkWording checks that the headline, the next step and the lead address a largest group of packets, and that the headline of a
 // no_loss names each first or last hop that was interrupted. A history without wording has nothing to check.
 func (c *traceCheck) checkWording() error {
 	headline, nextStep := c.trace.Final.GetSummary(), c.trace.Final.GetNextStep()
@@ -38,10 +39,36 @@ func (c *traceCheck) checkWording() error {
 		largestCount = max(largestCount, group.packetCount)
 	}
 	groups = slices.DeleteFunc(groups, func(group packetGroup) bool { return group.packetCount < largestCount })
-	for _, text := range [][2]string{{"headline", headline}, {"next step", nextStep}} {
+	texts := [][2]string{{"headline", headline}, {"next step", nextStep}}
+	// A controller of 0.3.0 gives no lead.
+	if lead := c.trace.Final.GetLead(); lead != nil {
+		if err := checkLeadFormat(lead); err != nil {
+			return err
+		}
+		texts = append(texts, [2]string{"lead's location", lead.GetWhere()}, [2]string{"lead's action", lead.GetAction()})
+	}
+	for _, text := range texts {
 		if largestCount > 0 && !slices.ContainsFunc(groups, func(group packetGroup) bool { return group.isAddressedBy(text[1]) }) {
 			return fmt.Errorf("the %s %q omits the largest group, %d packets at %q", text[0], text[1], largestCount, groups[0].names)
 		}
+	}
+	return nil
+}
+
+const maxLeadWordCount = 25
+
+// lossFigure matches a percentage, or a number of packets with the size of their sample.
+var lossFigure = regexp.MustCompile(`\d%|\d of \d|All \d`)
+
+// checkLeadFormat checks that each line of lead is whole and short, and that the first has at most one figure for the loss.
+func checkLeadFormat(lead *pb.Lead) error {
+	for _, line := range []string{lead.GetWhat(), lead.GetWhere(), lead.GetAction(), lead.GetCustomer()} {
+		if wordCount := len(strings.Fields(line)); wordCount > maxLeadWordCount || !strings.HasSuffix(line, ".") {
+			return fmt.Errorf("the lead's line %q has %d words, expected whole sentences of at most %d", line, wordCount, maxLeadWordCount)
+		}
+	}
+	if figures := lossFigure.FindAllString(lead.GetWhat(), -1); len(figures) > 1 {
+		return fmt.Errorf("the lead's line %q has %d figures for the loss, expected at most 1", lead.GetWhat(), len(figures))
 	}
 	return nil
 }

@@ -198,7 +198,7 @@ func (w *world) applyUpdate(stored *storedTrace, update *pb.TraceUpdate, next *p
 	if update.GetVerdict() != nil && final.GetVerdict() == nil {
 		stored.flow.undecidedCount--
 		final.Verdict, final.Evidence = update.GetVerdict(), update.GetEvidence()
-		final.Summary, final.NextStep = explain.FormatSummary(final), explain.FormatNextStep(final)
+		explain.SetWording(final)
 		w.recordCall(stored, history.GetTrace, w.clock.now)
 	}
 	final.LateRecords = append(final.LateRecords, update.GetLateRecords()...)

@@ -8,6 +8,26 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// The owners of an advice.
+const (
+	supportTeam         = "Support"
+	switchOwner         = "Switch owner"
+	underlayTeam        = "Underlay team"
+	ruleOwner           = "Rule owner"
+	tracerAdministrator = "hoptrace administrator"
+	customer            = "Customer"
+)
+
+// advice is a next step. The lead of a verdict has owner and brief, or text if brief is empty.
+type advice struct{ owner, brief, text string }
+
+func getSiteOwner(site *pb.LossSite) string {
+	if site.GetKind() == pb.SiteKind_before_hop {
+		return underlayTeam
+	}
+	return switchOwner
+}
+
 // hasUnreportedCountedLoss reports whether the counts of result, which has no loss site, miss packets that cause does not account for.
 func hasUnreportedCountedLoss(result *pb.DirectionResult, cause *pb.Uncertainty) bool {
 	return len(result.GetLossSites()) == 0 && hasMissingCounts(result) && !isAboutMissingPackets(cause) && !cause.GetIsCausedByTracing() &&
@@ -39,14 +59,16 @@ func (w wording) formatProbeOption(forward *pb.DirectionResult, purpose string) 
 	return ", or with " + w.names.probe + prefixIfSet(" ", purpose)
 }
 
-func (w wording) suggestForNoTraffic(forward *pb.DirectionResult) string {
+func (w wording) suggestForNoTraffic(forward *pb.DirectionResult) advice {
+	brief := "Check the flow's addresses, and rerun the trace while the customer sends this traffic."
 	var step, translation string
 	switch request := w.trace.GetRequest(); {
 	case request.GetProbe():
-		return "Check the flow's addresses, and rerun the trace."
+		return advice{owner: supportTeam, text: "Check the flow's addresses, and rerun the trace."}
 	case FormatFilter(request.GetFilter()) != "":
 		step = "Rerun while such packets are sent, with a longer " + w.names.window + ", or without " + w.names.filter + "."
 	case request.GetFlow() != nil && request.GetFlow().SourcePort != nil:
+		brief = "Check the flow's addresses, and rerun the trace with * as the source port while the customer sends this traffic."
 		step = "The source port may belong to a closed connection: rerun with * as the source port" + w.formatProbeOption(forward, "if the flow is idle") +
 			". Check also that source and destination are not swapped."
 	default:
@@ -55,5 +77,5 @@ func (w wording) suggestForNoTraffic(forward *pb.DirectionResult) string {
 	if w.trace.GetInbound() {
 		translation = "If the NIC does receive this flow, a load balancer or NAT may translate it on the way: trace it from the client's VM, with the address that the client uses."
 	}
-	return joinSentences(step, translation)
+	return advice{supportTeam, brief, joinSentences(step, translation)}
 }

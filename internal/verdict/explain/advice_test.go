@@ -50,7 +50,7 @@ func TestCountedLossLeadsTheAdviceOnLostMarks(t *testing.T) {
 
 func TestNoNeighborPointsToTheNextHop(t *testing.T) {
 	site := &pb.LossSite{Kind: pb.SiteKind_at_hop, SwitchId: "nat-1", Drop: &pb.Drop{Reason: pb.DropReason_no_neighbor}}
-	checkText(t, wording{}.suggestForSite(site, nil), "neighbor discovery on nat-1", true)
+	checkText(t, wording{}.suggestForSite(site, nil).text, "neighbor discovery on nat-1", true)
 	checkText(t, FormatSite(site), "destination", false)
 }
 

@@ -45,7 +45,7 @@ func TestLossIsDrawnAtEachHopIndexOfItsSwitch(t *testing.T) {
 	}
 }
 
-func TestTimelineSpanCountsItsCleanPeriodsAndNamesPartialCounts(t *testing.T) {
+func TestTimelineSpanCountsItsCleanPeriodsAndGivesOneFigure(t *testing.T) {
 	result := &pb.DirectionResult{FlowCounts: &pb.FlowCounts{Coverage: pb.CountCoverage_counts_partial}}
 	for index, lostCount := range []uint32{4, 0, 5} {
 		start := time.Duration(index) * 600 * time.Millisecond
@@ -55,8 +55,8 @@ func TestTimelineSpanCountsItsCleanPeriodsAndNamesPartialCounts(t *testing.T) {
 		})
 	}
 	losses := wording{}.describeTimeline(result).Losses
-	if expected := "9 of 30 marked packets lost; flow counts are partial and show 0 of 300"; len(losses) != 1 || !strings.Contains(losses[0].Text, expected) {
-		t.Errorf("losses = %v, expected one with %q", losses, expected)
+	if expected := ": 9 of 30 marked packets lost"; len(losses) != 1 || !strings.HasSuffix(losses[0].Text, expected) {
+		t.Errorf("losses = %v, expected one that ends with %q", losses, expected)
 	}
 }
 

@@ -66,6 +66,21 @@ var dropWording = map[pb.DropReason]struct{ meaning, nextStep string }{
 	pb.DropReason_ipsec_policy: {"an IPsec policy refused the packets", "Check `ip xfrm policy` and `ip xfrm state` on %s."},
 }
 
+// briefDropSteps replace the steps of dropWording that are too long for a lead.
+var briefDropSteps = map[pb.DropReason]string{
+	pb.DropReason_no_route:              "Check the destination address, and the network's route table on %s.",
+	pb.DropReason_no_neighbor:           "Check ARP or neighbor discovery on %s for the flow's next hop.",
+	pb.DropReason_netfilter:             "Find the firewall rule or policy whose counter rises on %s.",
+	pb.DropReason_connection_table_full: "Raise net.netfilter.nf_conntrack_max on %s, and find what fills the table.",
+	pb.DropReason_bad_tunnel_checksum:   "Turn checksum offload off on the host that sends to %s. If that fails, have the underlay checked.",
+	pb.DropReason_reverse_path:          "Correct the route back to the source on %s, or relax rp_filter.",
+	pb.DropReason_forwarding_database:   "Look for a missing or stale entry in the forwarding database of %s.",
+	pb.DropReason_other_mac_address:     "Compare the sender's neighbor entry with the address of the interface on %s.",
+	pb.DropReason_unknown_tunnel_source: "Make the sender use its registered tunnel address toward %s.",
+	pb.DropReason_taken_by_host:         "Check why %s treats the destination as its own address.",
+	pb.DropReason_tc_filter:             "Find the tc filter or rate limit whose drops rise on %s.",
+}
+
 var queueNames = map[pb.Queue]string{
 	pb.Queue_receive: "the receive queue", pb.Queue_transmit: "the transmit queue", pb.Queue_vm_nic: "the queue of the VM's NIC",
 }
@@ -105,8 +120,22 @@ func formatArrivalTimeout(site *pb.LossSite) string {
 	return "within " + FormatDuration(site.GetArrivalTimeout().AsDuration())
 }
 
+// describeDropReason returns "" for a denial, and for a reason that is not known.
+func describeDropReason(drop *pb.Drop) string {
+	switch meaning := dropWording[drop.GetReason()].meaning; {
+	case meaning == "":
+		return ""
+	case queueNames[drop.GetQueue()] != "":
+		return queueNames[drop.GetQueue()] + " was full"
+	case drop.GetMtu() != 0:
+		return fmt.Sprintf("%s of %d bytes", meaning, drop.GetMtu())
+	default:
+		return meaning
+	}
+}
+
 func describeDrop(drop *pb.Drop) string {
-	meaning := dropWording[drop.GetReason()].meaning
+	meaning := describeDropReason(drop)
 	switch {
 	case drop.GetReason() == pb.DropReason_acl_deny:
 		return describeDenial(drop)
@@ -116,10 +145,6 @@ func describeDrop(drop *pb.Drop) string {
 		return "arrived and never left, with no reason logged (unknown)"
 	case isShaped(drop):
 		return fmt.Sprintf("the shaper %s overflowed %s (%s)", drop.GetDetail(), cmp.Or(queueNames[drop.GetQueue()], "its queue"), drop.GetReason())
-	case queueNames[drop.GetQueue()] != "":
-		meaning = queueNames[drop.GetQueue()] + " was full"
-	case drop.GetMtu() != 0:
-		meaning += fmt.Sprintf(" of %d bytes", drop.GetMtu())
 	}
 	if drop.GetRuleId() != "" {
 		meaning += ", " + describeRule(drop)
@@ -151,32 +176,53 @@ func formatLoop(result *pb.DirectionResult) string {
 	return Sanitize(strings.Join(switches, " -> ") + " -> " + switches[0])
 }
 
-func (w wording) suggestForSite(site *pb.LossSite, result *pb.DirectionResult) string {
+func (w wording) suggestForSite(site *pb.LossSite, result *pb.DirectionResult) advice {
 	switchID, drop := site.GetSwitchId(), site.GetDrop()
 	switch {
 	case w.isLossBySize(site, result):
 		return suggestForLossBySize(site, result)
 	case site.GetKind() == pb.SiteKind_before_hop && site.GetReceiverNicDropped() && countLossyLinksInto(result, switchID) > 1:
-		return fmt.Sprintf("Check the NIC of %s first: it discarded packets, and several links into it lost some of this flow. "+
-			"That does not prove it, so check the underlay too.", switchID)
+		return advice{
+			switchOwner, "Check the NIC of " + switchID + ", which discarded packets. Then have the underlay checked.",
+			fmt.Sprintf("Check the NIC of %s first: it discarded packets, and several links into it lost some of this flow. "+
+				"That does not prove it, so check the underlay too.", switchID),
+		}
 	case site.GetKind() == pb.SiteKind_before_hop && site.GetReceiverNicDropped():
-		return fmt.Sprintf("Check the underlay from %s to %s, then the NIC of %[2]s. Its drop counter covers all flows, "+
-			"so it may have counted other packets.", site.GetPreviousSwitchId(), switchID)
+		return advice{
+			underlayTeam, "Check the path from " + site.GetPreviousSwitchId() + " to " + switchID + ", then the NIC of " + switchID + ", which discarded packets of some flow.",
+			fmt.Sprintf("Check the underlay from %s to %s, then the NIC of %[2]s. Its drop counter covers all flows, "+
+				"so it may have counted other packets.", site.GetPreviousSwitchId(), switchID),
+		}
 	case site.GetKind() == pb.SiteKind_before_hop:
-		return fmt.Sprintf("Check the underlay from %s to %s for loss or a long delay, and that %[2]s still has its tunnel address. "+
-			"The evidence does not show that either switch is faulty.", site.GetPreviousSwitchId(), switchID)
+		return advice{
+			underlayTeam, "Check the path from " + site.GetPreviousSwitchId() + " to " + switchID + ". Neither switch is shown to be faulty.",
+			fmt.Sprintf("Check the underlay from %s to %s for loss or a long delay, and that %[2]s still has its tunnel address. "+
+				"The evidence does not show that either switch is faulty.", site.GetPreviousSwitchId(), switchID),
+		}
 	case IsDenial(site):
 		return w.suggestForDenial(switchID, drop)
 	case drop.GetReason() == pb.DropReason_ttl_expired && slices.Contains(result.GetLoopSwitchIds(), switchID):
-		return "Check the routes to the destination on " + joinList(result.GetLoopSwitchIds()) + "."
+		return advice{
+			switchOwner, "Fix the forwarding loop through " + switchID + ".",
+			"Check the routes to the destination on " + joinList(result.GetLoopSwitchIds()) + ".",
+		}
 	case isShaped(drop):
-		return fmt.Sprintf("The traffic exceeds the rate of a shaper on %s (%s): raise that limit, or send less. `tc -s qdisc show` counts its drops.", switchID, drop.GetDetail())
+		return advice{
+			switchOwner, "Raise the shaper's limit on " + switchID + ", or ask the customer to send less.",
+			fmt.Sprintf("The traffic exceeds the rate of a shaper on %s (%s): raise that limit, or send less. `tc -s qdisc show` counts its drops.", switchID, drop.GetDetail()),
+		}
 	case dropWording[drop.GetReason()].nextStep != "":
-		return fmt.Sprintf(dropWording[drop.GetReason()].nextStep, switchID)
+		return advice{
+			switchOwner, strings.ReplaceAll(briefDropSteps[drop.GetReason()], "%s", switchID),
+			fmt.Sprintf(dropWording[drop.GetReason()].nextStep, switchID),
+		}
 	case drop.GetDetail() != "":
-		return fmt.Sprintf("Inspect the datapath of %s, which gave only this cause: %s.", switchID, drop.GetDetail())
+		return advice{
+			switchOwner, "Inspect the datapath of " + switchID + ".",
+			fmt.Sprintf("Inspect the datapath of %s, which gave only this cause: %s.", switchID, drop.GetDetail()),
+		}
 	default:
-		return fmt.Sprintf("Inspect the datapath of %s: it received the packets, and logged neither a departure nor an error.", switchID)
+		return advice{owner: switchOwner, text: fmt.Sprintf("Inspect the datapath of %s: it received the packets, and logged neither a departure nor an error.", switchID)}
 	}
 }
 

@@ -38,6 +38,12 @@ func (g packetGroup) estimateFlowCount() float64 {
 	return float64(g.getSeenCount()) * max(1, float64(g.result.GetMatchedCount())/float64(max(1, g.result.GetMarkedCount())))
 }
 
+// isOutweighedBy reports whether the counts at location, which is no loss site, miss many times as many packets as the site of g.
+func (g packetGroup) isOutweighedBy(location string, missingCount uint64) bool {
+	return location != wholePathLocation && float64(missingCount) > majorGroupDivisor*g.estimateFlowCount() &&
+		!slices.ContainsFunc(g.result.GetLossSites(), func(site *pb.LossSite) bool { return FormatSiteLocation(site) == location })
+}
+
 // findSiteCounts returns nil if site is nil, or its counts miss no packet.
 func findSiteCounts(result *pb.DirectionResult, site *pb.LossSite) *pb.FlowCounts {
 	if site == nil {
@@ -69,14 +75,13 @@ func (w wording) listGroupSteps(groups []packetGroup) (texts []string) {
 			if hasUnreportedCountedLoss(group.result, group.cause) {
 				steps = append(steps, counted)
 			}
-			steps = append(steps, step{w.suggestForUncertainty(group.result, group.cause), group.estimateFlowCount()})
+			steps = append(steps, step{w.suggestForUncertainty(group.result, group.cause).text, group.estimateFlowCount()})
 			continue
 		}
-		isAtSite := slices.ContainsFunc(group.result.GetLossSites(), func(site *pb.LossSite) bool { return FormatSiteLocation(site) == location })
-		if w.advisesByObstacle() && !isAtSite && location != wholePathLocation && counted.packetCount > majorGroupDivisor*group.estimateFlowCount() {
+		if w.advisesByObstacle() && group.isOutweighedBy(location, missingCount) {
 			steps = append(steps, counted)
 		}
-		steps = append(steps, step{w.suggestForSite(group.site, group.result), group.estimateFlowCount()})
+		steps = append(steps, step{w.suggestForSite(group.site, group.result).text, group.estimateFlowCount()})
 	}
 	if w.advisesByObstacle() {
 		steps = orderCountedSteps(steps)

@@ -13,8 +13,17 @@ func hasFlowCounts(result *pb.DirectionResult) bool {
 	return result.GetFlowCounts() != nil || result.GetSamplePeriod() != nil
 }
 
-// formatFlowCounts returns the counts of a hop or a link as "5000, 3 missing".
-func formatFlowCounts(counts *pb.FlowCounts) string {
+// omitsLoss reports whether counts are partial and miss fewer packets than the lostCount marked ones that were lost there, as
+// when a connection loses every packet. Their figure would contradict the verdict.
+func omitsLoss(counts *pb.FlowCounts, lostCount uint32) bool {
+	return counts.GetCoverage() == pb.CountCoverage_counts_partial && counts.GetMissingCount() < uint64(lostCount)
+}
+
+// formatFlowCounts returns the counts of a hop or a link, which lost lostCount marked packets, as "5000, 3 missing".
+func formatFlowCounts(counts *pb.FlowCounts, lostCount uint32) string {
+	if omitsLoss(counts, lostCount) {
+		return "partly counted"
+	}
 	text := fmt.Sprintf("%d, %d missing", counts.GetEnteredCount(), counts.GetMissingCount())
 	if lateCount := counts.GetLostOrLateCount(); lateCount > 0 && counts.GetMissingCount() > 0 {
 		text += fmt.Sprintf(", %d lost or late", lateCount)

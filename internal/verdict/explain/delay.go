@@ -107,11 +107,11 @@ func listHeadlineDelays(verdict *pb.Verdict) []delay {
 }
 
 // summarizeDelays returns a sentence, or "" if no delay stands out.
-func summarizeDelays(verdict *pb.Verdict) string {
+func (w wording) summarizeDelays() string {
 	var clauses []string
-	for _, current := range listHeadlineDelays(verdict) {
+	for _, current := range w.delays {
 		subject := "packets"
-		if len(verdict.GetDirections()) > 1 {
+		if len(w.directions) > 1 {
 			subject = current.direction.String() + " packets"
 		}
 		clauses = append(clauses, fmt.Sprintf("%s %s took %s", subject, current.formatLocation(), current.formatTimes()))
@@ -122,9 +122,9 @@ func summarizeDelays(verdict *pb.Verdict) string {
 	return "Delay: " + joinClauses(clauses...) + "."
 }
 
-func (d delay) suggest() string {
+func (d delay) suggest() advice {
 	if d.edge != nil {
-		return fmt.Sprintf("Check the latency of the underlay from %s to %s, and the receive queue of %[2]s.", d.fromSwitchID, d.switchID)
+		return advice{owner: underlayTeam, text: fmt.Sprintf("Check the latency of the underlay from %s to %s, and the receive queue of %[2]s.", d.fromSwitchID, d.switchID)}
 	}
-	return fmt.Sprintf("Check the load and the queues of %s, where packets wait.", d.switchID)
+	return advice{owner: switchOwner, text: fmt.Sprintf("Check the load and the queues of %s, where packets wait.", d.switchID)}
 }

@@ -34,6 +34,12 @@ func formatRuleName(drop *pb.Drop) string {
 	return cmp.Or(drop.GetRuleName(), cmp.Or(prefixIfSet("rule ", drop.GetRuleId()), "a rule")+prefixIfSet(" of group ", drop.GetRuleGroup()))
 }
 
+// formatShortRuleName leaves out the details of a name, which follow a comma.
+func formatShortRuleName(drop *pb.Drop) string {
+	name, _, _ := strings.Cut(formatRuleName(drop), ",")
+	return truncateWords(name, maxNameWordCount)
+}
+
 func describeRule(drop *pb.Drop) string {
 	if drop.GetRuleText() == "" {
 		return formatRuleName(drop)
@@ -56,7 +62,7 @@ func labelDenial(drop *pb.Drop) string {
 }
 
 // suggestForDenial never advises a change of a rule that is, or may be, a default deny.
-func (w wording) suggestForDenial(switchID string, drop *pb.Drop) string {
+func (w wording) suggestForDenial(switchID string, drop *pb.Drop) advice {
 	const condition = "If this traffic should pass, "
 	enforcer := ", which " + switchID + " enforces."
 	switch {
@@ -65,15 +71,30 @@ func (w wording) suggestForDenial(switchID string, drop *pb.Drop) string {
 		if strings.Contains(target, ", ") {
 			target = "one of " + target
 		}
-		return "No allow rule matched at " + switchID + ". " + condition + "add an allow rule to " + target + ". " +
-			"The default deny must stay, and come last: it refuses all other traffic too."
+		return advice{
+			ruleOwner, condition + "add an allow rule to " + truncateWords(target, maxNameWordCount) + enforcer,
+			"No allow rule matched at " + switchID + ". " + condition + "add an allow rule to " + target + ". " +
+				"The default deny must stay, and come last: it refuses all other traffic too.",
+		}
 	case drop.GetRuleId() == verdict.HiddenName && w.advisesByObstacle():
-		return condition + "ask the destination's owner or an operator to allow it: the rules that refuse it at " + switchID + " may be another tenant's."
+		return advice{
+			supportTeam, condition + "ask the destination's owner or an operator to allow it at " + switchID + ".",
+			condition + "ask the destination's owner or an operator to allow it: the rules that refuse it at " + switchID + " may be another tenant's.",
+		}
 	case drop.GetIsRuleUnknown():
-		return condition + "look for " + describeRule(drop) + " among those that " + switchID + " enforces for this network."
+		return advice{
+			ruleOwner, condition + "find the rule that refuses it among those that " + switchID + " enforces.",
+			condition + "look for " + describeRule(drop) + " among those that " + switchID + " enforces for this network.",
+		}
 	case drop.GetRuleId() == "":
-		return condition + "add an allow rule" + prefixIfSet(" to group ", drop.GetRuleGroup()) + enforcer
+		return advice{
+			ruleOwner, condition + "add an allow rule" + prefixIfSet(" to group ", truncateWords(drop.GetRuleGroup(), maxNameWordCount-1)) + enforcer,
+			condition + "add an allow rule" + prefixIfSet(" to group ", drop.GetRuleGroup()) + enforcer,
+		}
 	default:
-		return condition + "change " + formatRuleName(drop) + enforcer
+		return advice{
+			ruleOwner, condition + "change " + formatShortRuleName(drop) + enforcer,
+			condition + "change " + formatRuleName(drop) + enforcer,
+		}
 	}
 }

@@ -60,9 +60,9 @@ func tabulateHops(evidence *pb.Evidence) Table {
 		}
 		if epoch.GetConfirmed() {
 			rule = "confirmed armed"
-			if age := epoch.GetWatermark().GetTime() - epoch.GetArmedSince(); epoch.GetWatermark() != nil && age >= 0 {
-				watermark += ", " + FormatDuration(time.Duration(age)) + " after arming"
-			}
+		}
+		if age := epoch.GetWatermark().GetTime() - epoch.GetFirstRecordTime(); epoch.GetWatermark() != nil && epoch.FirstRecordTime != nil && age >= 0 {
+			watermark += ", " + FormatDuration(time.Duration(age)) + " after the first"
 		}
 		if epoch.GetIsComplete() {
 			watermark += "; every record was recovered after a restart"
@@ -260,6 +260,9 @@ func FormatPacketIDs(packets packetset.Set) string {
 }
 
 func formatRange(first, last int) string {
+	if last < first {
+		return "none"
+	}
 	if first == last {
 		return fmt.Sprint(first)
 	}

@@ -166,7 +166,7 @@ func TestEvidenceTables(t *testing.T) {
 		Grants:  []*pb.Grant{newGrant(1, 0), newGrant(1, 50), newGrant(2, 100)},
 		Hops:    []*pb.HopEvidence{{SwitchId: "a"}, {SwitchId: "b", State: pb.ArmState_refused, Error: "table full"}},
 		Epochs: []*pb.EpochEvidence{{
-			SwitchId: "a", Epoch: 1, Confirmed: true, Watermark: &pb.Watermark{Time: 2e9, RecordCount: 9},
+			SwitchId: "a", Epoch: 1, Confirmed: true, ArmedSince: -685e9, FirstRecordTime: new(int64), Watermark: &pb.Watermark{Time: 2e9, RecordCount: 9},
 			Sequences: []*pb.Range{{Count: 6}}, Gaps: []*pb.Gap{{RecordCount: 3}},
 			CounterReadings: []*pb.CounterReading{
 				{Peer: "c", ReadTime: 1e9, PacketCount: 4}, {Peer: "c", Sent: true, ReadTime: 2e9, PacketCount: 5}, {Peer: "c", ReadTime: 3e9, PacketCount: 6},
@@ -177,7 +177,7 @@ func TestEvidenceTables(t *testing.T) {
 		Trails: []*pb.Trail{{PacketIds: []byte{0b110}, Steps: []*pb.Step{{MarkCheck: pb.MarkCheck_nothing_arrived}}}, {PacketIds: []byte{1}, Steps: []*pb.Step{{EventIndex: 1}}}},
 	}}))
 	for _, expected := range []string{
-		"confirmed armed 6 passed, 9 records, 2 s after arming 3 records]", "[b  refused: table full 0 none passed ]", "01 0-99]", "02 100-149]",
+		"confirmed armed 6 passed, 9 records, 2 s after the first 3 records]", "[b  refused: table full 0 none passed ]", "01 0-99]", "02 100-149]",
 		"[[a b 2 the receiver counted no packet of the flow 1-2]]", "00:00:03 UTC 40 s]",
 		"none passed; every record was recovered", "[[a 0000000000000001 sent to c 5 2 s] [a 0000000000000001 arrived without a mark from c 6 3 s]]",
 	} {

@@ -11,7 +11,7 @@ func TestLatePacketsAreShownBesideMissingOnes(t *testing.T) {
 	if text, expected := formatMissing(counts), "40 of 200 packets missing and 10 lost or late (25% in all)"; text != expected {
 		t.Errorf("formatMissing = %q, expected %q", text, expected)
 	}
-	if text, expected := formatFlowCounts(counts), "200, 40 missing, 10 lost or late"; text != expected {
+	if text, expected := formatFlowCounts(counts, 0), "200, 40 missing, 10 lost or late"; text != expected {
 		t.Errorf("formatFlowCounts = %q, expected %q", text, expected)
 	}
 }

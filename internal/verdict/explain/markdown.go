@@ -50,6 +50,9 @@ func FormatMarkdown(trace *pb.Trace) string {
 	fmt.Fprintf(&builder, "### Trace %s: %s\n\n", EscapeMarkdown(trace.GetId()), FormatStatus(trace))
 	fmt.Fprintf(&builder, "**Flow:** %s\n\n", EscapeMarkdown(FormatSubject(trace)))
 	if trace.GetVerdict() != nil {
+		lead := FormatLead(trace)
+		fmt.Fprintf(&builder, "- **What:** %s\n- **Where:** %s\n- **Action:** %s\n- **Customer:** %s\n\n",
+			EscapeMarkdown(lead.GetWhat()), EscapeMarkdown(lead.GetWhere()), EscapeMarkdown(lead.GetAction()), EscapeMarkdown(lead.GetCustomer()))
 		fmt.Fprintf(&builder, "**Verdict:** %s\n\n**Next step:** %s\n\n", EscapeMarkdown(FormatSummary(trace)), EscapeMarkdown(FormatNextStep(trace)))
 	}
 	for _, notice := range ListNotices(&pb.WatchTraceResponse{Trace: trace}, FlagNames) {

@@ -22,30 +22,32 @@ var (
 		rate: "“Marks per second”", deadline: "“Deadline”", packetCap: "“Packet cap”", window: "“Window”", probe: "“Send probes”", waitForLoss: "“Wait for loss”",
 		filter: "“TCP flags” and “Packet size”", bothDirections: "“Forward and reply”", forwardOnly: "“Forward only”",
 	}
+	// plainNames are for the lead, which is the same in every interface.
+	plainNames = OptionNames{rate: "rate", deadline: "deadline", packetCap: "packet cap", window: "window", probe: "probes"}
 )
 
 // deriveNextStep has a step for each group of packets and each delay in the headline, in the same order.
-func deriveNextStep(trace *pb.Trace, names OptionNames) string {
-	verdict, w := trace.GetVerdict(), wording{trace, names}
-	if verdict == nil {
+func (w wording) deriveNextStep(names OptionNames) string {
+	verdict := w.trace.GetVerdict()
+	if w.names = names; verdict == nil {
 		return ""
 	}
 	var delaySteps []string
-	groups := mergeGroups(listDirections(verdict))
+	groups := mergeGroups(w.directions)
 	steps := w.listGroupSteps(groups)
-	for _, current := range listHeadlineDelays(verdict) {
+	for _, current := range w.delays {
 		// The step for a full queue, or for a link that exceeded the transit bound, covers its delay.
 		if !slices.ContainsFunc(groups, func(group packetGroup) bool {
 			return group.cause.GetReason() == pb.InconclusiveReason_transit_bound_exceeded && group.cause.GetSwitchId() == current.switchID ||
 				group.site.GetDrop().GetReason() == pb.DropReason_queue_full && group.site.GetSwitchId() == current.switchID && current.node != nil
 		}) {
-			delaySteps = append(delaySteps, current.suggest())
+			delaySteps = append(delaySteps, current.suggest().text)
 		}
 	}
 	steps = append(steps, delaySteps...)
 	if verdict.GetOutcome() == pb.Outcome_no_loss {
 		steps = append(steps, suggestForInterruptions(verdict)...)
-		steps = append(steps, w.suggestForNoLoss(len(delaySteps) > 0))
+		steps = append(steps, w.suggestForNoLoss(len(delaySteps) > 0).text)
 	}
 	var distinctSteps []string
 	for _, step := range steps {
@@ -89,17 +91,21 @@ func suggestForInterruptions(verdict *pb.Verdict) []string {
 }
 
 // suggestForNoLoss points to the guests only if the path has no delay and no missing packets that explain the ticket.
-func (w wording) suggestForNoLoss(hasDelay bool) string {
+func (w wording) suggestForNoLoss(hasDelay bool) advice {
 	verdict := w.trace.GetVerdict()
 	forward, reply := findDirection(verdict, pb.Direction_forward), findDirection(verdict, pb.Direction_reply)
 	leavesCloud := slices.ContainsFunc(forward.GetNodes(), func(node *pb.PathNode) bool {
 		return node.GetDeliveredCount() > 0 && node.GetExitLink() == pb.Link_external_port
 	})
 	var steps []string
+	owner, brief := supportTeam, "Rerun the trace, waiting for loss: the flow counts miss a few packets."
 	isForwardOnly := w.trace.GetRequest().GetDirections() == pb.Directions_forward_only
 	switch {
 	case verdict.GetProbe():
-		return "The path carried the probes up to its last switch. Rerun without " + w.names.probe + " while the flow is active to trace real packets."
+		return advice{
+			supportTeam, "Rerun the trace without probes while the customer sends this traffic.",
+			"The path carried the probes up to its last switch. Rerun without " + w.names.probe + " while the flow is active to trace real packets.",
+		}
 	case w.advisesByObstacle() && countMostMissing(reply) > countMostMissing(forward):
 		steps = append(steps, suggestForMissingCounts(reply))
 	case hasMissingCounts(forward):
@@ -107,20 +113,25 @@ func (w wording) suggestForNoLoss(hasDelay bool) string {
 	case hasMissingCounts(reply):
 		steps = append(steps, suggestForMissingCounts(reply))
 	case hasDelay:
-		return ""
+		return advice{}
 	case leavesCloud:
+		owner, brief = customer, "Check the path outside the cloud, which was not traced."
 		steps = append(steps, "Check the path outside the cloud, which was not traced.")
 	case hasNoReplies(reply):
-		return joinSentences(w.suggestChecksumCheck(), "If replies are expected, check the destination guest: its firewall, and whether the service listens.")
+		const step = "If replies are expected, check the destination guest: its firewall, and whether the service listens."
+		return advice{customer, step, joinSentences(w.suggestChecksumCheck(), step)}
 	case reply.GetOutcome() != pb.Outcome_no_loss && !isForwardOnly:
+		owner, brief = customer, "Check whether replies arrive, then the guests' checksum errors and the application."
 		steps = append(steps, w.suggestChecksumCheck(), "Check the replies, which were not sampled, and the guests.")
 	default:
+		owner, brief = customer, "Check the guests' checksum errors and the application. If the loss is intermittent, support can trace for longer."
 		steps = append(steps, w.suggestChecksumCheck(), "Check the guests and the application.")
 	}
 	if isForwardOnly {
+		owner, brief = supportTeam, "Rerun the trace in both directions."
 		steps = append(steps, "Only the forward direction was traced: rerun with "+w.names.bothDirections+".")
 	}
-	return joinSentences(append(steps, w.suggestLargerSample(forward))...)
+	return advice{owner, brief, joinSentences(append(steps, w.suggestLargerSample(forward))...)}
 }
 
 // suggestLargerSample names what limited the sample of result, and the option that lifts that limit.

@@ -17,41 +17,56 @@ func (w wording) advisesByObstacle() bool {
 }
 
 // suggestForObstacle returns the step for a cause that a rerun with other limits would not remove, and otherwise "".
-func (w wording) suggestForObstacle(result *pb.DirectionResult, cause *pb.Uncertainty) string {
+func (w wording) suggestForObstacle(result *pb.DirectionResult, cause *pb.Uncertainty) advice {
 	hop, reason := cmp.Or(cause.GetSwitchId(), "the hop"), cause.GetReason()
 	isIncomplete := reason == pb.InconclusiveReason_sample_incomplete
 	switch {
 	case !w.advisesByObstacle():
-		return ""
+		return advice{}
 	case cause.GetIsUnsupported() && w.trace.GetRequest().GetProbe():
-		return fmt.Sprintf("The agent of %s cannot send probes: rerun without %s while the flow is active.", hop, w.names.probe)
+		return advice{owner: supportTeam, text: fmt.Sprintf("The agent of %s cannot send probes: rerun without %s while the flow is active.", hop, w.names.probe)}
 	case cause.GetIsUnsupported():
-		return fmt.Sprintf("The agent of %s cannot mark packets, so a rerun from there cannot help. Trace from the flow's other end, if that is a VM on another kind of switch.", hop)
+		return advice{
+			supportTeam, "Trace from the flow's other end, if that is a VM on another kind of switch: " + hop + " cannot mark packets.",
+			fmt.Sprintf("The agent of %s cannot mark packets, so a rerun from there cannot help. Trace from the flow's other end, if that is a VM on another kind of switch.", hop),
+		}
 	case reason == pb.InconclusiveReason_records_incomplete:
 		return w.suggestForIncompleteRecords(result, cause, hop)
 	case isIncomplete && isLimitedByUnmarkablePackets(result) && (cause.GetDetail() == "" || proof.IsUncoveredDetail(cause.GetDetail())):
-		return suggestForUnmarkablePackets(result, hop)
+		return advice{
+			customer, "Turn segmentation offload off in the sending guest, so that a new trace can sample packets at " + hop + ".",
+			suggestForUnmarkablePackets(result, hop),
+		}
 	}
-	return ""
+	return advice{}
 }
 
-func (w wording) suggestForIncompleteRecords(result *pb.DirectionResult, cause *pb.Uncertainty, hop string) string {
+func (w wording) suggestForIncompleteRecords(result *pb.DirectionResult, cause *pb.Uncertainty, hop string) advice {
 	hasReachedDeadline := w.trace.GetVerdict().GetEndCause() == pb.EndCause_deadline_reached
 	switch detail := cause.GetDetail(); {
 	case detail == proof.UnknownOutcomeDetail:
-		return fmt.Sprintf("Inspect the datapath of %s with a packet capture: the host itself may have taken the packets, or sent them on by an interface "+
-			"or a tunnel that its agent does not follow. A rerun would probably end in the same way.", hop)
+		return advice{
+			switchOwner, "Capture the packets on " + hop + " to see what becomes of them. A rerun would probably not help.",
+			fmt.Sprintf("Inspect the datapath of %s with a packet capture: the host itself may have taken the packets, or sent them on by an interface "+
+				"or a tunnel that its agent does not follow. A rerun would probably end in the same way.", hop),
+		}
 	case detail == proof.UnobservedPathDetail:
-		return fmt.Sprintf("Read the log of the agent of %s, and check that it supports the interfaces and the tunnel of this flow: "+
-			"its datapath did not report the packets, and no option of a trace changes that.", hop)
+		return advice{
+			tracerAdministrator, "Read the agent's log on " + hop + ", and check that it supports this flow's interfaces and tunnel.",
+			fmt.Sprintf("Read the log of the agent of %s, and check that it supports the interfaces and the tunnel of this flow: "+
+				"its datapath did not report the packets, and no option of a trace changes that.", hop),
+		}
 	case detail == proof.DiscardedRecordsDetail:
-		return fmt.Sprintf("Rerun the trace with a lower %s, so that %s can hand over its records.", w.names.rate, hop)
+		return advice{owner: supportTeam, text: fmt.Sprintf("Rerun the trace with a lower %s, so that %s can hand over its records.", w.names.rate, hop)}
 	case hasReachedDeadline && isAllOnLink(result, cause):
 		return w.suggestForLateLink(cause)
 	case hasReachedDeadline:
-		return fmt.Sprintf("Check the load of %s and its management network, and rerun the trace with a longer %s: its records were late.", hop, w.names.deadline)
+		return advice{
+			switchOwner, "Check the load of " + hop + " and its management network, then rerun the trace with a longer deadline.",
+			fmt.Sprintf("Check the load of %s and its management network, and rerun the trace with a longer %s: its records were late.", hop, w.names.deadline),
+		}
 	default:
-		return fmt.Sprintf("Read the log of the agent of %s to learn why records are missing, then rerun the trace.", hop)
+		return advice{owner: tracerAdministrator, text: fmt.Sprintf("Read the log of the agent of %s to learn why records are missing, then rerun the trace.", hop)}
 	}
 }
 
@@ -60,8 +75,11 @@ func isAllOnLink(result *pb.DirectionResult, cause *pb.Uncertainty) bool {
 	return splitCause(result, cause).sentCount == cause.GetPacketCount() && isOnLink(cause)
 }
 
-func (w wording) suggestForLateLink(cause *pb.Uncertainty) string {
-	return fmt.Sprintf("Rerun the trace with a longer %s: the packets may have been late or lost %s, or the records late.", w.names.deadline, formatCountedLocation(cause))
+func (w wording) suggestForLateLink(cause *pb.Uncertainty) advice {
+	return advice{
+		supportTeam, "Rerun the trace with a longer deadline, to test the link " + formatCountedLocation(cause) + ".",
+		fmt.Sprintf("Rerun the trace with a longer %s: the packets may have been late or lost %s, or the records late.", w.names.deadline, formatCountedLocation(cause)),
+	}
 }
 
 // isLimitedByUnmarkablePackets reports whether the first hops could not have marked most of the packets that they did not mark.

@@ -118,7 +118,7 @@ func (w wording) describePath(result *pb.DirectionResult, isProbe bool) Path {
 		Result: result, Title: capitalize(result.GetDirection().String()), Counts: describeCounts(result),
 		HasFlowCounts: hasFlowCounts(result) && !isProbe, Timeline: w.describeTimeline(result),
 	}
-	if path.HasFlowCounts {
+	if path.HasFlowCounts && !omitsLoss(result.GetFlowCounts(), result.GetLostCount()) {
 		path.Counts = joinClauses(path.Counts, summarizeFlowCounts(result))
 	}
 	nodes, outliers := result.GetNodes(), listOutlierDelays(result)
@@ -145,7 +145,7 @@ func (w wording) describePath(result *pb.DirectionResult, isProbe bool) Path {
 		for _, part := range splitSite(result, site) {
 			remark := w.describeSite(part.site, result)
 			if !slices.ContainsFunc(headlineGroups, func(group packetGroup) bool { return group.site == site }) {
-				remark.Text += ". " + Sanitize(w.suggestForSite(site, result))
+				remark.Text += ". " + Sanitize(w.suggestForSite(site, result).text)
 			}
 			if !attachSite(hops, part, remark) {
 				path.Remarks = append(path.Remarks, remark)
@@ -189,7 +189,7 @@ func describeCounts(result *pb.DirectionResult) string {
 func describeHop(node *pb.PathNode, nodeIndex int, isProbe bool) Hop {
 	hop := Hop{
 		Node: node, NodeIndex: nodeIndex, SwitchID: Sanitize(node.GetSwitchId()),
-		Residence: newHopDelay(node).formatTimes(), FlowCounts: formatFlowCounts(node.GetFlowCounts()),
+		Residence: newHopDelay(node).formatTimes(), FlowCounts: formatFlowCounts(node.GetFlowCounts(), node.GetLostCount()),
 	}
 	addLabelled := func(tone Tone, text, label string) {
 		hop.Remarks = append(hop.Remarks, Remark{tone, Sanitize(text), Sanitize(label)})
@@ -273,7 +273,7 @@ func describeEdge(transit delay, includesFlowCounts bool) string {
 		text += fmt.Sprintf(", %d seen there", edge.GetArrivedCount())
 	}
 	if includesFlowCounts {
-		text += "; flow " + formatFlowCounts(edge.GetFlowCounts())
+		text += "; flow " + formatFlowCounts(edge.GetFlowCounts(), edge.GetLostCount())
 	}
 	return joinClauses(text, prefixIfSet("took ", transit.formatTimes()))
 }

@@ -23,8 +23,11 @@ func (w wording) isLossBySize(site *pb.LossSite, result *pb.DirectionResult) boo
 	return coincidence <= maxSizeCoincidence
 }
 
-func suggestForLossBySize(site *pb.LossSite, result *pb.DirectionResult) string {
-	return fmt.Sprintf("Check the MTU %s: packets of up to %d bytes passed, and those of %d bytes or more did not, as in an MTU black hole. "+
-		"A tunnel adds 50 bytes or more to these sizes. Raise that MTU, or lower the guests'.",
-		FormatSiteLocation(site), result.GetDeliveredSizes().GetMaxBytes(), site.GetSizes().GetMinBytes())
+func suggestForLossBySize(site *pb.LossSite, result *pb.DirectionResult) advice {
+	return advice{
+		getSiteOwner(site), "Raise the MTU " + FormatSiteLocation(site) + ", or have the guests lower theirs.",
+		fmt.Sprintf("Check the MTU %s: packets of up to %d bytes passed, and those of %d bytes or more did not, as in an MTU black hole. "+
+			"A tunnel adds 50 bytes or more to these sizes. Raise that MTU, or lower the guests'.",
+			FormatSiteLocation(site), result.GetDeliveredSizes().GetMaxBytes(), site.GetSizes().GetMinBytes()),
+	}
 }

@@ -28,6 +28,16 @@ func TestStoredVerdictKeepsTheWordingOfItsRelease(t *testing.T) {
 	}
 }
 
+func TestStoredLeadNeverChanges(t *testing.T) {
+	trace, expected := proto.CloneOf(apitest.GetExample("denied")), &pb.Lead{What: "Old loss.", Where: "Old site.", Action: "Old action.", Customer: "Old message."}
+	trace.Wording = &pb.Wording{Lead: proto.CloneOf(expected)}
+	for range 2 {
+		if SetWording(trace); !proto.Equal(trace.GetLead(), expected) || !proto.Equal(FormatLead(trace), expected) || trace.GetWording().GetLead() != nil {
+			t.Errorf("lead = %v and wording = %v, expected %v only in the former", trace.GetLead(), trace.GetWording(), expected)
+		}
+	}
+}
+
 func TestStoredWordingEqualsTheDerivedOne(t *testing.T) {
 	for _, name := range []string{"denied", "counted", "eight-hops", "no-loss", "no-traffic", "unreachable", "hostile"} {
 		trace := proto.CloneOf(apitest.GetExample(name))

@@ -17,15 +17,26 @@ const maxListedInterruptionCount = 4
 type wording struct {
 	trace *pb.Trace
 	names OptionNames
+	// directions and delays are set by newVerdictWording.
+	directions []directionGroups
+	delays     []delay
 }
 
-func deriveSummary(trace *pb.Trace) string { return wording{trace: trace}.summarizeVerdict("") }
+// newVerdictWording finds the groups and the delays that all texts of the verdict of trace address.
+func newVerdictWording(trace *pb.Trace) wording {
+	if trace.GetVerdict() == nil {
+		return wording{trace: trace}
+	}
+	return wording{trace: trace, directions: listDirections(trace.GetVerdict()), delays: listHeadlineDelays(trace.GetVerdict())}
+}
+
+func (w wording) deriveSummary() string { return w.summarizeVerdict("") }
 
 // The prefixes of the summary of a direction whose outcome names no loss site.
 var outcomePrefixes = map[pb.Outcome]string{pb.Outcome_no_loss: "no loss: ", pb.Outcome_inconclusive: "inconclusive, "}
 
-func deriveHeadline(trace *pb.Trace) string {
-	return wording{trace: trace}.summarizeVerdict(outcomePrefixes[trace.GetVerdict().GetOutcome()])
+func (w wording) deriveHeadline() string {
+	return w.summarizeVerdict(outcomePrefixes[w.trace.GetVerdict().GetOutcome()])
 }
 
 func (w wording) summarizeVerdict(omittedPrefix string) string {
@@ -34,7 +45,7 @@ func (w wording) summarizeVerdict(omittedPrefix string) string {
 		return ""
 	}
 	var sentences []string
-	directions, delays := listDirections(verdict), summarizeDelays(verdict)
+	directions, delays := w.directions, w.summarizeDelays()
 	// A delay leads unless packets were lost, or are unproven for another reason than the delay.
 	if groups := directions[0].groups; delays != "" && (len(groups) == 0 || groups[0].cause.GetReason() == pb.InconclusiveReason_transit_bound_exceeded) {
 		sentences, delays, omittedPrefix = []string{delays}, "", ""

@@ -67,7 +67,7 @@ func FormatText(trace *pb.Trace, style Style) string {
 	return builder.String()
 }
 
-// FormatVerdictText returns the verdict of trace, the next step and the path of each direction.
+// FormatVerdictText returns the lead of trace, its headline, its next step and the path of each direction.
 func FormatVerdictText(trace *pb.Trace, style Style) string {
 	verdict := trace.GetVerdict()
 	if verdict == nil {
@@ -75,10 +75,17 @@ func FormatVerdictText(trace *pb.Trace, style Style) string {
 	}
 	var builder strings.Builder
 	label := strings.ToUpper(strings.ReplaceAll(FormatStatus(trace), "_", " "))
-	labelWidth := max(len(label), len("Next")) + 2
-	indent := strings.Repeat(" ", labelWidth)
-	style.writeWrapped(&builder, style.Paint(GetOutcomeTone(verdict.GetOutcome()), label)+indent[len(label):], indent, ToneNeutral, FormatHeadline(trace))
-	style.writeWrapped(&builder, "Next"+indent[len("Next"):], indent, ToneNeutral, FormatNextStep(trace))
+	indent, lead := strings.Repeat(" ", max(len(label), len("Customer"))+2), FormatLead(trace)
+	writeLine := func(tone Tone, label, text string) {
+		style.writeWrapped(&builder, style.Paint(tone, label)+indent[len(label):], indent, ToneNeutral, text)
+	}
+	writeLine(GetOutcomeTone(verdict.GetOutcome()), label, lead.GetWhat())
+	writeLine(ToneNeutral, "Where", lead.GetWhere())
+	writeLine(ToneNeutral, "Action", lead.GetAction())
+	writeLine(ToneNeutral, "Customer", lead.GetCustomer())
+	builder.WriteString("\n")
+	writeLine(ToneMuted, "Details", FormatHeadline(trace))
+	writeLine(ToneMuted, "Next", FormatNextStep(trace))
 	for _, path := range DescribePaths(trace) {
 		builder.WriteString("\n" + formatPath(path, style))
 	}

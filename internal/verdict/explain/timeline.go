@@ -89,18 +89,22 @@ func (s *timeSpan) computeLossRate(result *pb.DirectionResult) float64 {
 	if result.GetIsLossRateUnknown() {
 		return 0
 	}
-	if s.counts.GetMissingCount() > 0 && (result.GetFlowCounts().GetCoverage() == pb.CountCoverage_counts_complete || s.lostCount == 0) {
+	if s.isMeasuredByCounts(result.GetFlowCounts().GetCoverage()) {
 		return float64(s.counts.GetMissingCount()) / float64(max(s.counts.GetEnteredCount(), s.counts.GetMissingCount()))
 	}
 	return float64(s.lostCount) / float64(max(1, s.markedCount, s.lostCount))
 }
 
+// describe gives the one figure on which computeLossRate rests.
 func (s *timeSpan) describe(coverage pb.CountCoverage) string {
-	text := fmt.Sprintf("%s UTC: %d of %s lost", s.formatTimes(), s.lostCount, FormatCount(s.markedCount, "marked packet"))
-	if s.counts.GetEnteredCount() > 0 {
-		text += "; " + describeFlowCounts(s.counts, coverage)
+	if s.isMeasuredByCounts(coverage) {
+		return s.formatTimes() + " UTC: " + describeFlowCounts(s.counts, coverage)
 	}
-	return text
+	return fmt.Sprintf("%s UTC: %d of %s lost", s.formatTimes(), s.lostCount, FormatCount(s.markedCount, "marked packet"))
+}
+
+func (s *timeSpan) isMeasuredByCounts(coverage pb.CountCoverage) bool {
+	return s.counts.GetMissingCount() > 0 && (coverage == pb.CountCoverage_counts_complete || s.lostCount == 0)
 }
 
 // formatPeriod returns period in clock time, or "" if it is nil.

@@ -130,13 +130,16 @@ func formatDetail(cause *pb.Uncertainty) string {
 	return " (" + cause.GetDetail() + ")"
 }
 
-func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Uncertainty) string {
+func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Uncertainty) advice {
 	hop, names := cmp.Or(cause.GetSwitchId(), "the hop"), w.names
 	if receiverID := cause.GetAddressedSwitchId(); receiverID != "" && cause.GetReason() != pb.InconclusiveReason_cancelled {
-		return fmt.Sprintf("Check whether %s has taken over the address of %s. If not, check the underlay between %s and %[2]s. "+
-			"For a proof, rerun the trace while the agent of %[1]s answers and is armed.", hop, receiverID, cause.GetLastSeenSwitchId())
+		return advice{
+			switchOwner, "Check whether " + hop + " has taken over the address of " + receiverID + ". If not, have the underlay to " + receiverID + " checked.",
+			fmt.Sprintf("Check whether %s has taken over the address of %s. If not, check the underlay between %s and %[2]s. "+
+				"For a proof, rerun the trace while the agent of %[1]s answers and is armed.", hop, receiverID, cause.GetLastSeenSwitchId()),
+		}
 	}
-	if step := w.suggestForObstacle(result, cause); step != "" {
+	if step := w.suggestForObstacle(result, cause); step.text != "" {
 		return step
 	}
 	switch cause.GetReason() {
@@ -144,108 +147,150 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		return w.suggestForNoTraffic(result)
 	case pb.InconclusiveReason_hop_not_armed:
 		if cause.GetDetail() == proof.UnsupportedProbesDetail {
-			return "Upgrade the agent of " + hop + ", or rerun without " + names.probe + " while the flow is active."
+			return advice{owner: tracerAdministrator, text: "Upgrade the agent of " + hop + ", or rerun without " + names.probe + " while the flow is active."}
 		}
 		if w.trace.GetRequest().GetProbe() && result.GetMarkedCount() == 0 {
-			return "Rerun without " + names.probe + " while the flow is active, or check that the agent of " + hop + " can send probes."
+			return advice{owner: supportTeam, text: "Rerun without " + names.probe + " while the flow is active, or check that the agent of " + hop + " can send probes."}
 		}
-		return "Check that the agent of " + hop + " accepts trace rules, then rerun the trace."
+		return advice{owner: switchOwner, text: "Check that the agent of " + hop + " accepts trace rules, then rerun the trace."}
 	case pb.InconclusiveReason_hop_restarted:
-		return "Rerun the trace once " + hop + " stays up."
+		return advice{owner: supportTeam, text: "Rerun the trace once " + hop + " stays up."}
 	case pb.InconclusiveReason_hop_stalled:
-		return "Check why " + hop + " stalled: a paused or overloaded host delays or loses the tenant's traffic."
+		return advice{owner: switchOwner, text: "Check why " + hop + " stalled: a paused or overloaded host delays or loses the tenant's traffic."}
 	case pb.InconclusiveReason_tracer_unavailable:
 		if cause.GetDetail() == proof.UnverifiedPortDetail {
-			return "Check that hoptrace's controllers are running, then rerun the trace."
+			return advice{owner: tracerAdministrator, text: "Check that hoptrace's controllers are running, then rerun the trace."}
 		}
 		if cause.GetDetail() != "" {
-			return "Fix that error on hoptrace's collectors, then rerun the trace."
+			return advice{owner: tracerAdministrator, text: "Fix that error on hoptrace's collectors, then rerun the trace."}
 		}
-		return "Check that hoptrace's collectors are running, then rerun the trace."
+		return advice{owner: tracerAdministrator, text: "Check that hoptrace's collectors are running, then rerun the trace."}
 	case pb.InconclusiveReason_hop_unreachable:
 		if fact.FindCertificateRefusal(cause.GetDetail()) != "" {
-			return "Check that the ca.pem of " + hop + " trusts the collector's certificate and does not revoke it, and that the switch's clock is right. Then rerun the trace."
+			return advice{
+				tracerAdministrator, "Check that " + hop + " trusts the collector's certificate, and that its clock is right.",
+				"Check that the ca.pem of " + hop + " trusts the collector's certificate and does not revoke it, and that the switch's clock is right. Then rerun the trace.",
+			}
 		}
 		if strings.Contains(cause.GetDetail(), fact.UnknownSwitchDetail) {
-			return "If " + hop + " runs an agent, add it to the inventory and rerun the trace. If it is a tunnel endpoint without one, the trace ends there: capture the flow on it."
+			return advice{
+				tracerAdministrator, "Add " + hop + " to the inventory if it runs an agent. Otherwise capture the flow there.",
+				"If " + hop + " runs an agent, add it to the inventory and rerun the trace. If it is a tunnel endpoint without one, the trace ends there: capture the flow on it.",
+			}
 		}
-		return "Check whether " + hop + " is up and its agent is reachable, then rerun the trace. It may still be forwarding."
+		return advice{owner: switchOwner, text: "Check whether " + hop + " is up and its agent is reachable, then rerun the trace. It may still be forwarding."}
 	case pb.InconclusiveReason_records_incomplete:
 		if isAllOnLink(result, cause) && w.trace.GetVerdict().GetEndCause() == pb.EndCause_deadline_reached {
 			return w.suggestForLateLink(cause)
 		}
-		return fmt.Sprintf("Rerun the trace with a lower %s or a longer %s, so that %s can hand over its records.", names.rate, names.deadline, hop)
+		return advice{owner: supportTeam, text: fmt.Sprintf("Rerun the trace with a lower %s or a longer %s, so that %s can hand over its records.", names.rate, names.deadline, hop)}
 	case pb.InconclusiveReason_mark_lost:
 		if cause.GetIsCausedByTracing() {
-			return "Before another trace, check what refuses a packet with the mark" + prefixIfSet(" ", formatCountedLocation(cause)) +
-				": an MTU without 28 bytes of headroom, or a middlebox that filters tunnel options."
+			return advice{
+				underlayTeam, "Before another trace, find the MTU or middlebox that refuses marked packets" + prefixIfSet(" ", formatCountedLocation(cause)) + ".",
+				"Before another trace, check what refuses a packet with the mark" + prefixIfSet(" ", formatCountedLocation(cause)) +
+					": an MTU without 28 bytes of headroom, or a middlebox that filters tunnel options.",
+			}
 		}
 		if cause.GetDetail() == proof.UnreadCompactMarkDetail {
-			return "Upgrade the agent of " + hop + " to one that reads the compact mark, then rerun the trace."
+			return advice{owner: tracerAdministrator, text: "Upgrade the agent of " + hop + " to one that reads the compact mark, then rerun the trace."}
 		}
-		return "Check what removes or changes the mark" + prefixIfSet(" ", formatCountedLocation(cause)) +
-			": a tunnel that cannot carry it, no MTU headroom, or a middlebox."
+		return advice{
+			underlayTeam, "Find the tunnel, MTU or middlebox that removes the trace mark" + prefixIfSet(" ", formatCountedLocation(cause)) + ".",
+			"Check what removes or changes the mark" + prefixIfSet(" ", formatCountedLocation(cause)) +
+				": a tunnel that cannot carry it, no MTU headroom, or a middlebox.",
+		}
 	case pb.InconclusiveReason_mark_unverified:
-		return fmt.Sprintf("To tell lost packets from lost marks%s, rerun the trace with a larger %s and a longer %s while the flow is busy%s.",
-			prefixIfSet(" ", formatCountedLocation(cause)), names.packetCap, names.window, w.formatProbeOption(result, ""))
+		return advice{
+			supportTeam, "Rerun the trace with a larger packet cap while the flow is busy" + prefixIfSet(", to test the link to ", cause.GetSwitchId()) + ".",
+			fmt.Sprintf("To tell lost packets from lost marks%s, rerun the trace with a larger %s and a longer %s while the flow is busy%s.",
+				prefixIfSet(" ", formatCountedLocation(cause)), names.packetCap, names.window, w.formatProbeOption(result, "")),
+		}
 	case pb.InconclusiveReason_transit_bound_exceeded:
-		return "Check the underlay's latency" + prefixIfSet(" ", formatCountedLocation(cause)) + ", and rerun the trace when it is within the transit bound."
+		return advice{owner: underlayTeam, text: "Check the underlay's latency" + prefixIfSet(" ", formatCountedLocation(cause)) + ", and rerun the trace when it is within the transit bound."}
 	case pb.InconclusiveReason_nic_not_found:
-		return "Check whether the VM still runs on " + hop + ", update the inventory, and rerun the trace."
+		return advice{owner: tracerAdministrator, text: "Check whether the VM still runs on " + hop + ", update the inventory, and rerun the trace."}
 	case pb.InconclusiveReason_unsampled_loss:
-		return joinSentences("Look first"+cmp.Or(prefixIfSet(" ", formatCountedLocation(cause)), " at the path's flow counts")+
-			". Counts are no proof: only a lost marked packet names a hop and its reason.", w.suggestLargerSample(result))
+		return advice{
+			supportTeam, "Rerun the trace with a larger packet cap and waiting for loss, to prove the loss" + prefixIfSet(" ", formatCountedLocation(cause)) + ".",
+			joinSentences("Look first"+cmp.Or(prefixIfSet(" ", formatCountedLocation(cause)), " at the path's flow counts")+
+				". Counts are no proof: only a lost marked packet names a hop and its reason.", w.suggestLargerSample(result)),
+		}
 	case pb.InconclusiveReason_sample_incomplete:
 		if isAboutMissingPackets(cause) {
 			location, _ := findMostMissing(result)
-			return "Look first " + cmp.Or(prefixIfSet("at ", cause.GetSwitchId()), location, "at the path's flow counts") + ", and rerun the trace while the flow is active."
+			return advice{owner: switchOwner, text: "Look first " + cmp.Or(prefixIfSet("at ", cause.GetSwitchId()), location, "at the path's flow counts") + ", and rerun the trace while the flow is active."}
 		}
 		if cause.GetDetail() == proof.UncountedConnectionsDetail {
-			return "Trace one connection by its exact ports, or rerun with a short " + names.window + " and without " + names.waitForLoss + " while the fault shows."
+			return advice{
+				supportTeam, "Trace one connection by its exact ports" + prefixIfSet(", because others are not counted at ", cause.GetSwitchId()) + ".",
+				"Trace one connection by its exact ports, or rerun with a short " + names.window + " and without " + names.waitForLoss + " while the fault shows.",
+			}
 		}
 		if cause.GetDetail() == proof.ResumedMarkingDetail {
-			return "The flow may have lost packets early in the trace: rerun it, with " + names.waitForLoss + " if the loss is intermittent."
+			return advice{
+				supportTeam, "Rerun the trace, waiting for loss if it is intermittent.",
+				"The flow may have lost packets early in the trace: rerun it, with " + names.waitForLoss + " if the loss is intermittent.",
+			}
 		}
 		if cause.GetDetail() == proof.BypassedOriginDetail {
-			return "The flow does not use " + hop + " now: rerun without " + names.probe + " to trace its own path."
+			return advice{
+				supportTeam, "Rerun the trace without probes: the flow does not use " + hop + " now.",
+				"The flow does not use " + hop + " now: rerun without " + names.probe + " to trace its own path.",
+			}
 		}
 		if cause.GetDetail() == proof.UnconfirmedSourceDetail || cause.GetDetail() == proof.StaleSourceDetail {
-			return "Check which VM has the source address: the inventory may be stale. Then probe from that VM by its name."
+			return advice{owner: tracerAdministrator, text: "Check which VM has the source address: the inventory may be stale. Then probe from that VM by its name."}
 		}
 		if cause.GetDetail() == proof.ProbeCongestionDetail {
-			return "The queue of " + hop + " has little spare capacity. Rerun without " + names.probe + " while the flow is active, or with a lower " + names.rate + "."
+			return advice{
+				supportTeam, "Rerun the trace without probes, or at a lower rate: the queue of " + hop + " has little spare capacity.",
+				"The queue of " + hop + " has little spare capacity. Rerun without " + names.probe + " while the flow is active, or with a lower " + names.rate + ".",
+			}
 		}
 		if strings.HasPrefix(cause.GetDetail(), proof.UnwatchedRepliesPrefix) {
-			return "To sample the replies" + prefixIfSet(" at ", cause.GetSwitchId()) + ", trace one failing connection by its exact ports while it sends several requests."
+			return advice{owner: supportTeam, text: "To sample the replies" + prefixIfSet(" at ", cause.GetSwitchId()) + ", trace one failing connection by its exact ports while it sends several requests."}
 		}
 		if strings.HasPrefix(cause.GetDetail(), proof.UnreportedMatchesPrefix) {
-			return "Upgrade the agent of " + hop + ", or trace one connection by its exact ports."
+			return advice{owner: tracerAdministrator, text: "Upgrade the agent of " + hop + ", or trace one connection by its exact ports."}
 		}
 		if result.GetSampleLimit() == pb.SampleLimit_limited_by_competition {
-			return w.suggestLargerSample(result)
+			return advice{
+				supportTeam, "Rerun the trace when the competing traces of this flow" + prefixIfSet(" at ", cause.GetSwitchId()) + " have ended.",
+				w.suggestLargerSample(result),
+			}
 		}
 		if hasEndedEarly(w.trace.GetVerdict()) {
-			return "The early end cut the " + result.GetDirection().String() + " sample short: rerun the trace once the fault is fixed."
+			return advice{owner: supportTeam, text: "The early end cut the " + result.GetDirection().String() + " sample short: rerun the trace once the fault is fixed."}
 		}
 		if w.advisesByObstacle() && w.trace.GetVerdict().GetEndCause() != pb.EndCause_deadline_reached {
-			return "Rerun the trace" + prefixIfSet(", and check the agent of ", cause.GetSwitchId()) + "."
+			return advice{owner: supportTeam, text: "Rerun the trace" + prefixIfSet(", and check the agent of ", cause.GetSwitchId()) + "."}
 		}
-		return "Rerun the trace with a longer " + names.deadline + prefixIfSet(", and check the agent of ", cause.GetSwitchId()) + "."
+		return advice{owner: supportTeam, text: "Rerun the trace with a longer " + names.deadline + prefixIfSet(", and check the agent of ", cause.GetSwitchId()) + "."}
 	case pb.InconclusiveReason_delivered_elsewhere:
 		if cause.GetDetail() == proof.DivergedCopiesDetail {
-			return "Check the destination's port on the switch where its VM runs. If the VM is migrating or has moved, rerun the trace once the inventory has its new switch."
+			return advice{
+				switchOwner, "Check the destination's port on the switch where its VM runs" + prefixIfSet(", and why packets were copied at ", cause.GetSwitchId()) + ".",
+				"Check the destination's port on the switch where its VM runs. If the VM is migrating or has moved, rerun the trace once the inventory has its new switch.",
+			}
 		}
 		if cause.GetDetail() == proof.UnreportedFloodDetail {
-			return "Check whether " + hop + " has a port or a route for the destination. If its next hop is the right one, look there: the inventory does not have it on the flow's path."
+			return advice{
+				switchOwner, "Check whether " + hop + " has a port or a route for the destination.",
+				"Check whether " + hop + " has a port or a route for the destination. If its next hop is the right one, look there: the inventory does not have it on the flow's path.",
+			}
 		}
-		return "Check the destination's port on " + hop + ": a bridge floods the packets for a port that is down, and a mirror copies those that a rule refuses. " +
-			"If the address has moved or is not listed, update the inventory."
+		return advice{
+			switchOwner, "Check the destination's port on " + hop + ". If the address has moved, update the inventory.",
+			"Check the destination's port on " + hop + ": a bridge floods the packets for a port that is down, and a mirror copies those that a rule refuses. " +
+				"If the address has moved or is not listed, update the inventory.",
+		}
 	case pb.InconclusiveReason_clock_uncertain:
-		return "Check the management network of " + hop + ", then rerun the trace."
+		return advice{owner: switchOwner, text: "Check the management network of " + hop + ", then rerun the trace."}
 	case pb.InconclusiveReason_store_restored:
-		return "If a verdict was reported before the restore, it stands, but the store has lost it. Otherwise rerun the trace."
+		return advice{owner: supportTeam, text: "If a verdict was reported before the restore, it stands, but the store has lost it. Otherwise rerun the trace."}
 	default:
-		return "Rerun the trace" + prefixIfSet(" to get the evidence of ", cause.GetSwitchId()) + "."
+		return advice{owner: supportTeam, text: "Rerun the trace" + prefixIfSet(" to get the evidence of ", cause.GetSwitchId()) + "."}
 	}
 }
 
@@ -257,7 +302,7 @@ type Notice struct {
 
 // ListNotices says what the running trace of update is waiting for, and what to try. All of it is provisional.
 func ListNotices(update *pb.WatchTraceResponse, names OptionNames) []Notice {
-	w := wording{update.GetTrace(), names}
+	w := wording{trace: update.GetTrace(), names: names}
 	var deliveredCount uint32
 	for _, result := range update.GetProgress().GetDirections() {
 		deliveredCount += result.GetDeliveredCount()
@@ -273,7 +318,7 @@ func ListNotices(update *pb.WatchTraceResponse, names OptionNames) []Notice {
 			text += "; none reached the destination"
 		}
 		if text += "."; notice.GetReason() == pb.InconclusiveReason_no_traffic {
-			text = joinSentences(capitalize(text), w.suggestForNoTraffic(findDirection(&pb.Verdict{Directions: update.GetProgress().GetDirections()}, pb.Direction_forward)))
+			text = joinSentences(capitalize(text), w.suggestForNoTraffic(findDirection(&pb.Verdict{Directions: update.GetProgress().GetDirections()}, pb.Direction_forward)).text)
 		}
 		notices = append(notices, Notice{notice, text})
 	}

@@ -510,7 +510,9 @@ type Trace struct {
 	// Internal to a controller. No reply has it.
 	RuleOwners []*RuleOwner `protobuf:"bytes,61,rep,name=rule_owners,json=ruleOwners,proto3" json:"rule_owners,omitempty"`
 	// Present if summary and next_step were stored with the verdict. A verdict of 0.3.0 or earlier has none, nor has a redacted one.
-	Wording       *Wording `protobuf:"bytes,145,opt,name=wording,proto3" json:"wording,omitempty"`
+	Wording *Wording `protobuf:"bytes,145,opt,name=wording,proto3" json:"wording,omitempty"`
+	// Present with the verdict. It is stored or derived as summary is.
+	Lead          *Lead `protobuf:"bytes,350,opt,name=lead,proto3" json:"lead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +687,86 @@ func (x *Trace) GetWording() *Wording {
 	return nil
 }
 
+func (x *Trace) GetLead() *Lead {
+	if x != nil {
+		return x.Lead
+	}
+	return nil
+}
+
+// Lead is a verdict in four lines of at most 25 words each.
+type Lead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What is lost, with at most one figure for the loss.
+	What string `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"`
+	// Where the largest group of packets ended that was not shown delivered, and why.
+	Where string `protobuf:"bytes,2,opt,name=where,proto3" json:"where,omitempty"`
+	// Who acts, and how.
+	Action string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
+	// What to tell the customer. It has no name, address or number.
+	Customer      string `protobuf:"bytes,4,opt,name=customer,proto3" json:"customer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lead) Reset() {
+	*x = Lead{}
+	mi := &file_hoptrace_v1_api_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lead) ProtoMessage() {}
+
+func (x *Lead) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_api_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lead.ProtoReflect.Descriptor instead.
+func (*Lead) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Lead) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
+}
+
+func (x *Lead) GetWhere() string {
+	if x != nil {
+		return x.Where
+	}
+	return ""
+}
+
+func (x *Lead) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *Lead) GetCustomer() string {
+	if x != nil {
+		return x.Customer
+	}
+	return ""
+}
+
 // Wording is the text of a verdict, as the controller that committed it wrote it.
 type Wording struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -696,14 +778,16 @@ type Wording struct {
 	// summary without the outcome. If it is empty, summary is shown.
 	Headline string `protobuf:"bytes,4,opt,name=headline,proto3" json:"headline,omitempty"`
 	// next_step with the labels of the web form in place of flags. If it is empty, next_step is shown.
-	FormNextStep  string `protobuf:"bytes,5,opt,name=form_next_step,json=formNextStep,proto3" json:"form_next_step,omitempty"`
+	FormNextStep string `protobuf:"bytes,5,opt,name=form_next_step,json=formNextStep,proto3" json:"form_next_step,omitempty"`
+	// A reply has it in its Trace instead.
+	Lead          *Lead `protobuf:"bytes,350,opt,name=lead,proto3" json:"lead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Wording) Reset() {
 	*x = Wording{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +799,7 @@ func (x *Wording) String() string {
 func (*Wording) ProtoMessage() {}
 
 func (x *Wording) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +812,7 @@ func (x *Wording) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wording.ProtoReflect.Descriptor instead.
 func (*Wording) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Wording) GetRelease() string {
@@ -766,6 +850,13 @@ func (x *Wording) GetFormNextStep() string {
 	return ""
 }
 
+func (x *Wording) GetLead() *Lead {
+	if x != nil {
+		return x.Lead
+	}
+	return nil
+}
+
 // RuleOwner has the tenants whose rule a loss site may name, by the inventory at the verdict's commit. A caller who is
 // limited to tenants sees the rule only with all of them.
 type RuleOwner struct {
@@ -779,7 +870,7 @@ type RuleOwner struct {
 
 func (x *RuleOwner) Reset() {
 	*x = RuleOwner{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +882,7 @@ func (x *RuleOwner) String() string {
 func (*RuleOwner) ProtoMessage() {}
 
 func (x *RuleOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +895,7 @@ func (x *RuleOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleOwner.ProtoReflect.Descriptor instead.
 func (*RuleOwner) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RuleOwner) GetDirection() Direction {
@@ -842,7 +933,7 @@ type CreateTraceRequest struct {
 
 func (x *CreateTraceRequest) Reset() {
 	*x = CreateTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +945,7 @@ func (x *CreateTraceRequest) String() string {
 func (*CreateTraceRequest) ProtoMessage() {}
 
 func (x *CreateTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +958,7 @@ func (x *CreateTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTraceRequest.ProtoReflect.Descriptor instead.
 func (*CreateTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateTraceRequest) GetRequest() *TraceRequest {
@@ -909,7 +1000,7 @@ type CreateTraceResponse struct {
 
 func (x *CreateTraceResponse) Reset() {
 	*x = CreateTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1012,7 @@ func (x *CreateTraceResponse) String() string {
 func (*CreateTraceResponse) ProtoMessage() {}
 
 func (x *CreateTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1025,7 @@ func (x *CreateTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTraceResponse.ProtoReflect.Descriptor instead.
 func (*CreateTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreateTraceResponse) GetTrace() *Trace {
@@ -960,7 +1051,7 @@ type CreateTracesRequest struct {
 
 func (x *CreateTracesRequest) Reset() {
 	*x = CreateTracesRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1063,7 @@ func (x *CreateTracesRequest) String() string {
 func (*CreateTracesRequest) ProtoMessage() {}
 
 func (x *CreateTracesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1076,7 @@ func (x *CreateTracesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTracesRequest.ProtoReflect.Descriptor instead.
 func (*CreateTracesRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateTracesRequest) GetRequests() []*CreateTraceRequest {
@@ -1005,7 +1096,7 @@ type CreateTracesResponse struct {
 
 func (x *CreateTracesResponse) Reset() {
 	*x = CreateTracesResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1108,7 @@ func (x *CreateTracesResponse) String() string {
 func (*CreateTracesResponse) ProtoMessage() {}
 
 func (x *CreateTracesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1121,7 @@ func (x *CreateTracesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTracesResponse.ProtoReflect.Descriptor instead.
 func (*CreateTracesResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateTracesResponse) GetResults() []*CreateTraceResult {
@@ -1052,7 +1143,7 @@ type CreateTraceResult struct {
 
 func (x *CreateTraceResult) Reset() {
 	*x = CreateTraceResult{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1155,7 @@ func (x *CreateTraceResult) String() string {
 func (*CreateTraceResult) ProtoMessage() {}
 
 func (x *CreateTraceResult) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1168,7 @@ func (x *CreateTraceResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTraceResult.ProtoReflect.Descriptor instead.
 func (*CreateTraceResult) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateTraceResult) GetTrace() *Trace {
@@ -1114,7 +1205,7 @@ type RequestError struct {
 
 func (x *RequestError) Reset() {
 	*x = RequestError{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1217,7 @@ func (x *RequestError) String() string {
 func (*RequestError) ProtoMessage() {}
 
 func (x *RequestError) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1230,7 @@ func (x *RequestError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestError.ProtoReflect.Descriptor instead.
 func (*RequestError) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RequestError) GetCode() string {
@@ -1177,7 +1268,7 @@ type WatchVerdictsRequest struct {
 
 func (x *WatchVerdictsRequest) Reset() {
 	*x = WatchVerdictsRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1280,7 @@ func (x *WatchVerdictsRequest) String() string {
 func (*WatchVerdictsRequest) ProtoMessage() {}
 
 func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1293,7 @@ func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*WatchVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchVerdictsRequest) GetResumeToken() string {
@@ -1240,7 +1331,7 @@ type WatchVerdictsResponse struct {
 
 func (x *WatchVerdictsResponse) Reset() {
 	*x = WatchVerdictsResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1343,7 @@ func (x *WatchVerdictsResponse) String() string {
 func (*WatchVerdictsResponse) ProtoMessage() {}
 
 func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1356,7 @@ func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*WatchVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchVerdictsResponse) GetTraces() []*Trace {
@@ -1301,7 +1392,7 @@ type GetTraceRequest struct {
 
 func (x *GetTraceRequest) Reset() {
 	*x = GetTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1404,7 @@ func (x *GetTraceRequest) String() string {
 func (*GetTraceRequest) ProtoMessage() {}
 
 func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1417,7 @@ func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceRequest.ProtoReflect.Descriptor instead.
 func (*GetTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetTraceRequest) GetId() string {
@@ -1359,7 +1450,7 @@ type GetTraceResponse struct {
 
 func (x *GetTraceResponse) Reset() {
 	*x = GetTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1462,7 @@ func (x *GetTraceResponse) String() string {
 func (*GetTraceResponse) ProtoMessage() {}
 
 func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1475,7 @@ func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceResponse.ProtoReflect.Descriptor instead.
 func (*GetTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetTraceResponse) GetTrace() *Trace {
@@ -1421,7 +1512,7 @@ type ListTracesRequest struct {
 
 func (x *ListTracesRequest) Reset() {
 	*x = ListTracesRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1524,7 @@ func (x *ListTracesRequest) String() string {
 func (*ListTracesRequest) ProtoMessage() {}
 
 func (x *ListTracesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1537,7 @@ func (x *ListTracesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTracesRequest.ProtoReflect.Descriptor instead.
 func (*ListTracesRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListTracesRequest) GetPageSize() uint32 {
@@ -1560,7 +1651,7 @@ type ListTracesResponse struct {
 
 func (x *ListTracesResponse) Reset() {
 	*x = ListTracesResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1663,7 @@ func (x *ListTracesResponse) String() string {
 func (*ListTracesResponse) ProtoMessage() {}
 
 func (x *ListTracesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1676,7 @@ func (x *ListTracesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTracesResponse.ProtoReflect.Descriptor instead.
 func (*ListTracesResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListTracesResponse) GetTraces() []*Trace {
@@ -1618,7 +1709,7 @@ type WatchTraceRequest struct {
 
 func (x *WatchTraceRequest) Reset() {
 	*x = WatchTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1721,7 @@ func (x *WatchTraceRequest) String() string {
 func (*WatchTraceRequest) ProtoMessage() {}
 
 func (x *WatchTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1734,7 @@ func (x *WatchTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTraceRequest.ProtoReflect.Descriptor instead.
 func (*WatchTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchTraceRequest) GetId() string {
@@ -1663,7 +1754,7 @@ type WatchTraceResponse struct {
 
 func (x *WatchTraceResponse) Reset() {
 	*x = WatchTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1766,7 @@ func (x *WatchTraceResponse) String() string {
 func (*WatchTraceResponse) ProtoMessage() {}
 
 func (x *WatchTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1779,7 @@ func (x *WatchTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTraceResponse.ProtoReflect.Descriptor instead.
 func (*WatchTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchTraceResponse) GetTrace() *Trace {
@@ -1714,7 +1805,7 @@ type CancelTraceRequest struct {
 
 func (x *CancelTraceRequest) Reset() {
 	*x = CancelTraceRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1817,7 @@ func (x *CancelTraceRequest) String() string {
 func (*CancelTraceRequest) ProtoMessage() {}
 
 func (x *CancelTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1830,7 @@ func (x *CancelTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTraceRequest.ProtoReflect.Descriptor instead.
 func (*CancelTraceRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CancelTraceRequest) GetId() string {
@@ -1758,7 +1849,7 @@ type CancelTraceResponse struct {
 
 func (x *CancelTraceResponse) Reset() {
 	*x = CancelTraceResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1861,7 @@ func (x *CancelTraceResponse) String() string {
 func (*CancelTraceResponse) ProtoMessage() {}
 
 func (x *CancelTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1874,7 @@ func (x *CancelTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTraceResponse.ProtoReflect.Descriptor instead.
 func (*CancelTraceResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CancelTraceResponse) GetTrace() *Trace {
@@ -1807,7 +1898,7 @@ type ListIncidentsRequest struct {
 
 func (x *ListIncidentsRequest) Reset() {
 	*x = ListIncidentsRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1910,7 @@ func (x *ListIncidentsRequest) String() string {
 func (*ListIncidentsRequest) ProtoMessage() {}
 
 func (x *ListIncidentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1923,7 @@ func (x *ListIncidentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncidentsRequest.ProtoReflect.Descriptor instead.
 func (*ListIncidentsRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListIncidentsRequest) GetPeriod() *durationpb.Duration {
@@ -1873,7 +1964,7 @@ type ListIncidentsResponse struct {
 
 func (x *ListIncidentsResponse) Reset() {
 	*x = ListIncidentsResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1976,7 @@ func (x *ListIncidentsResponse) String() string {
 func (*ListIncidentsResponse) ProtoMessage() {}
 
 func (x *ListIncidentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[21]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1989,7 @@ func (x *ListIncidentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIncidentsResponse.ProtoReflect.Descriptor instead.
 func (*ListIncidentsResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListIncidentsResponse) GetIncidents() []*Incident {
@@ -1962,7 +2053,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2065,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[22]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2078,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Incident) GetSite() *LossSite {
@@ -2111,7 +2202,7 @@ type CommonCause struct {
 
 func (x *CommonCause) Reset() {
 	*x = CommonCause{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[23]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2214,7 @@ func (x *CommonCause) String() string {
 func (*CommonCause) ProtoMessage() {}
 
 func (x *CommonCause) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[23]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2227,7 @@ func (x *CommonCause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommonCause.ProtoReflect.Descriptor instead.
 func (*CommonCause) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CommonCause) GetScope() CauseScope {
@@ -2182,7 +2273,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[24]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2285,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[24]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2298,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 type GetStatusResponse struct {
@@ -2235,7 +2326,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[25]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2338,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[25]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2351,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetStatusResponse) GetVersion() string {
@@ -2383,7 +2474,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[26]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2486,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[26]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2499,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ArchiveStatus) GetLocation() string {
@@ -2497,7 +2588,7 @@ type ArchiveNodeStatus struct {
 
 func (x *ArchiveNodeStatus) Reset() {
 	*x = ArchiveNodeStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[27]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2600,7 @@ func (x *ArchiveNodeStatus) String() string {
 func (*ArchiveNodeStatus) ProtoMessage() {}
 
 func (x *ArchiveNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[27]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2613,7 @@ func (x *ArchiveNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveNodeStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveNodeStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ArchiveNodeStatus) GetName() string {
@@ -2580,7 +2671,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[28]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2683,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[28]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2696,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -2658,7 +2749,7 @@ type CollectorStatus struct {
 
 func (x *CollectorStatus) Reset() {
 	*x = CollectorStatus{}
-	mi := &file_hoptrace_v1_api_proto_msgTypes[29]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2761,7 @@ func (x *CollectorStatus) String() string {
 func (*CollectorStatus) ProtoMessage() {}
 
 func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_api_proto_msgTypes[29]
+	mi := &file_hoptrace_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2774,7 @@ func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorStatus.ProtoReflect.Descriptor instead.
 func (*CollectorStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_hoptrace_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CollectorStatus) GetName() string {
@@ -2753,7 +2844,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x06tenant\x18\r \x01(\tR\x06tenant\x12\x18\n" +
 	"\anetwork\x18\x0e \x01(\tR\anetwork\x12)\n" +
 	"\x10defaulted_fields\x18\x0f \x03(\tR\x0fdefaultedFields\x12\x1a\n" +
-	"\bis_batch\x18\xa0\x01 \x01(\bR\aisBatch\"\xce\x06\n" +
+	"\bis_batch\x18\xa0\x01 \x01(\bR\aisBatch\"\xf6\x06\n" +
 	"\x05Trace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\arequest\x18\x02 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12\x10\n" +
@@ -2778,13 +2869,20 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"isRedacted\x127\n" +
 	"\vrule_owners\x18= \x03(\v2\x16.hoptrace.v1.RuleOwnerR\n" +
 	"ruleOwners\x12/\n" +
-	"\awording\x18\x91\x01 \x01(\v2\x14.hoptrace.v1.WordingR\awordingJ\x04\b<\x10=\"\x9c\x01\n" +
+	"\awording\x18\x91\x01 \x01(\v2\x14.hoptrace.v1.WordingR\awording\x12&\n" +
+	"\x04lead\x18\xde\x02 \x01(\v2\x11.hoptrace.v1.LeadR\x04leadJ\x04\b<\x10=\"d\n" +
+	"\x04Lead\x12\x12\n" +
+	"\x04what\x18\x01 \x01(\tR\x04what\x12\x14\n" +
+	"\x05where\x18\x02 \x01(\tR\x05where\x12\x16\n" +
+	"\x06action\x18\x03 \x01(\tR\x06action\x12\x1a\n" +
+	"\bcustomer\x18\x04 \x01(\tR\bcustomer\"\xc4\x01\n" +
 	"\aWording\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\x12\x1b\n" +
 	"\tnext_step\x18\x03 \x01(\tR\bnextStep\x12\x1a\n" +
 	"\bheadline\x18\x04 \x01(\tR\bheadline\x12$\n" +
-	"\x0eform_next_step\x18\x05 \x01(\tR\fformNextStep\"z\n" +
+	"\x0eform_next_step\x18\x05 \x01(\tR\fformNextStep\x12&\n" +
+	"\x04lead\x18\xde\x02 \x01(\v2\x11.hoptrace.v1.LeadR\x04lead\"z\n" +
 	"\tRuleOwner\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1d\n" +
 	"\n" +
@@ -3006,7 +3104,7 @@ func file_hoptrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_hoptrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_hoptrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_hoptrace_v1_api_proto_goTypes = []any{
 	(Directions)(0),               // 0: hoptrace.v1.Directions
 	(EarlierAttempts)(0),          // 1: hoptrace.v1.EarlierAttempts
@@ -3015,130 +3113,133 @@ var file_hoptrace_v1_api_proto_goTypes = []any{
 	(CPUSupply)(0),                // 4: hoptrace.v1.CPUSupply
 	(*TraceRequest)(nil),          // 5: hoptrace.v1.TraceRequest
 	(*Trace)(nil),                 // 6: hoptrace.v1.Trace
-	(*Wording)(nil),               // 7: hoptrace.v1.Wording
-	(*RuleOwner)(nil),             // 8: hoptrace.v1.RuleOwner
-	(*CreateTraceRequest)(nil),    // 9: hoptrace.v1.CreateTraceRequest
-	(*CreateTraceResponse)(nil),   // 10: hoptrace.v1.CreateTraceResponse
-	(*CreateTracesRequest)(nil),   // 11: hoptrace.v1.CreateTracesRequest
-	(*CreateTracesResponse)(nil),  // 12: hoptrace.v1.CreateTracesResponse
-	(*CreateTraceResult)(nil),     // 13: hoptrace.v1.CreateTraceResult
-	(*RequestError)(nil),          // 14: hoptrace.v1.RequestError
-	(*WatchVerdictsRequest)(nil),  // 15: hoptrace.v1.WatchVerdictsRequest
-	(*WatchVerdictsResponse)(nil), // 16: hoptrace.v1.WatchVerdictsResponse
-	(*GetTraceRequest)(nil),       // 17: hoptrace.v1.GetTraceRequest
-	(*GetTraceResponse)(nil),      // 18: hoptrace.v1.GetTraceResponse
-	(*ListTracesRequest)(nil),     // 19: hoptrace.v1.ListTracesRequest
-	(*ListTracesResponse)(nil),    // 20: hoptrace.v1.ListTracesResponse
-	(*WatchTraceRequest)(nil),     // 21: hoptrace.v1.WatchTraceRequest
-	(*WatchTraceResponse)(nil),    // 22: hoptrace.v1.WatchTraceResponse
-	(*CancelTraceRequest)(nil),    // 23: hoptrace.v1.CancelTraceRequest
-	(*CancelTraceResponse)(nil),   // 24: hoptrace.v1.CancelTraceResponse
-	(*ListIncidentsRequest)(nil),  // 25: hoptrace.v1.ListIncidentsRequest
-	(*ListIncidentsResponse)(nil), // 26: hoptrace.v1.ListIncidentsResponse
-	(*Incident)(nil),              // 27: hoptrace.v1.Incident
-	(*CommonCause)(nil),           // 28: hoptrace.v1.CommonCause
-	(*GetStatusRequest)(nil),      // 29: hoptrace.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 30: hoptrace.v1.GetStatusResponse
-	(*ArchiveStatus)(nil),         // 31: hoptrace.v1.ArchiveStatus
-	(*ArchiveNodeStatus)(nil),     // 32: hoptrace.v1.ArchiveNodeStatus
-	(*ControllerStatus)(nil),      // 33: hoptrace.v1.ControllerStatus
-	(*CollectorStatus)(nil),       // 34: hoptrace.v1.CollectorStatus
-	(*Flow)(nil),                  // 35: hoptrace.v1.Flow
-	(*durationpb.Duration)(nil),   // 36: google.protobuf.Duration
-	(*PacketFilter)(nil),          // 37: hoptrace.v1.PacketFilter
-	(*timestamppb.Timestamp)(nil), // 38: google.protobuf.Timestamp
-	(*Verdict)(nil),               // 39: hoptrace.v1.Verdict
-	(*Evidence)(nil),              // 40: hoptrace.v1.Evidence
-	(*LateRecords)(nil),           // 41: hoptrace.v1.LateRecords
-	(*Uncertainty)(nil),           // 42: hoptrace.v1.Uncertainty
-	(Direction)(0),                // 43: hoptrace.v1.Direction
-	(Outcome)(0),                  // 44: hoptrace.v1.Outcome
-	(*Progress)(nil),              // 45: hoptrace.v1.Progress
-	(*UnreachableSwitch)(nil),     // 46: hoptrace.v1.UnreachableSwitch
-	(*LossSite)(nil),              // 47: hoptrace.v1.LossSite
-	(*CheckSwitchesRequest)(nil),  // 48: hoptrace.v1.CheckSwitchesRequest
-	(*CheckSwitchesResponse)(nil), // 49: hoptrace.v1.CheckSwitchesResponse
+	(*Lead)(nil),                  // 7: hoptrace.v1.Lead
+	(*Wording)(nil),               // 8: hoptrace.v1.Wording
+	(*RuleOwner)(nil),             // 9: hoptrace.v1.RuleOwner
+	(*CreateTraceRequest)(nil),    // 10: hoptrace.v1.CreateTraceRequest
+	(*CreateTraceResponse)(nil),   // 11: hoptrace.v1.CreateTraceResponse
+	(*CreateTracesRequest)(nil),   // 12: hoptrace.v1.CreateTracesRequest
+	(*CreateTracesResponse)(nil),  // 13: hoptrace.v1.CreateTracesResponse
+	(*CreateTraceResult)(nil),     // 14: hoptrace.v1.CreateTraceResult
+	(*RequestError)(nil),          // 15: hoptrace.v1.RequestError
+	(*WatchVerdictsRequest)(nil),  // 16: hoptrace.v1.WatchVerdictsRequest
+	(*WatchVerdictsResponse)(nil), // 17: hoptrace.v1.WatchVerdictsResponse
+	(*GetTraceRequest)(nil),       // 18: hoptrace.v1.GetTraceRequest
+	(*GetTraceResponse)(nil),      // 19: hoptrace.v1.GetTraceResponse
+	(*ListTracesRequest)(nil),     // 20: hoptrace.v1.ListTracesRequest
+	(*ListTracesResponse)(nil),    // 21: hoptrace.v1.ListTracesResponse
+	(*WatchTraceRequest)(nil),     // 22: hoptrace.v1.WatchTraceRequest
+	(*WatchTraceResponse)(nil),    // 23: hoptrace.v1.WatchTraceResponse
+	(*CancelTraceRequest)(nil),    // 24: hoptrace.v1.CancelTraceRequest
+	(*CancelTraceResponse)(nil),   // 25: hoptrace.v1.CancelTraceResponse
+	(*ListIncidentsRequest)(nil),  // 26: hoptrace.v1.ListIncidentsRequest
+	(*ListIncidentsResponse)(nil), // 27: hoptrace.v1.ListIncidentsResponse
+	(*Incident)(nil),              // 28: hoptrace.v1.Incident
+	(*CommonCause)(nil),           // 29: hoptrace.v1.CommonCause
+	(*GetStatusRequest)(nil),      // 30: hoptrace.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 31: hoptrace.v1.GetStatusResponse
+	(*ArchiveStatus)(nil),         // 32: hoptrace.v1.ArchiveStatus
+	(*ArchiveNodeStatus)(nil),     // 33: hoptrace.v1.ArchiveNodeStatus
+	(*ControllerStatus)(nil),      // 34: hoptrace.v1.ControllerStatus
+	(*CollectorStatus)(nil),       // 35: hoptrace.v1.CollectorStatus
+	(*Flow)(nil),                  // 36: hoptrace.v1.Flow
+	(*durationpb.Duration)(nil),   // 37: google.protobuf.Duration
+	(*PacketFilter)(nil),          // 38: hoptrace.v1.PacketFilter
+	(*timestamppb.Timestamp)(nil), // 39: google.protobuf.Timestamp
+	(*Verdict)(nil),               // 40: hoptrace.v1.Verdict
+	(*Evidence)(nil),              // 41: hoptrace.v1.Evidence
+	(*LateRecords)(nil),           // 42: hoptrace.v1.LateRecords
+	(*Uncertainty)(nil),           // 43: hoptrace.v1.Uncertainty
+	(Direction)(0),                // 44: hoptrace.v1.Direction
+	(Outcome)(0),                  // 45: hoptrace.v1.Outcome
+	(*Progress)(nil),              // 46: hoptrace.v1.Progress
+	(*UnreachableSwitch)(nil),     // 47: hoptrace.v1.UnreachableSwitch
+	(*LossSite)(nil),              // 48: hoptrace.v1.LossSite
+	(*CheckSwitchesRequest)(nil),  // 49: hoptrace.v1.CheckSwitchesRequest
+	(*CheckSwitchesResponse)(nil), // 50: hoptrace.v1.CheckSwitchesResponse
 }
 var file_hoptrace_v1_api_proto_depIdxs = []int32{
-	35, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
-	36, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
-	36, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
+	36, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
+	37, // 1: hoptrace.v1.TraceRequest.window:type_name -> google.protobuf.Duration
+	37, // 2: hoptrace.v1.TraceRequest.deadline:type_name -> google.protobuf.Duration
 	0,  // 3: hoptrace.v1.TraceRequest.directions:type_name -> hoptrace.v1.Directions
-	37, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
+	38, // 4: hoptrace.v1.TraceRequest.filter:type_name -> hoptrace.v1.PacketFilter
 	5,  // 5: hoptrace.v1.Trace.request:type_name -> hoptrace.v1.TraceRequest
-	38, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
-	39, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
-	38, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
-	40, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
-	41, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
-	42, // 11: hoptrace.v1.Trace.notices:type_name -> hoptrace.v1.Uncertainty
-	8,  // 12: hoptrace.v1.Trace.rule_owners:type_name -> hoptrace.v1.RuleOwner
-	7,  // 13: hoptrace.v1.Trace.wording:type_name -> hoptrace.v1.Wording
-	43, // 14: hoptrace.v1.RuleOwner.direction:type_name -> hoptrace.v1.Direction
-	5,  // 15: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
-	1,  // 16: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
-	6,  // 17: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	9,  // 18: hoptrace.v1.CreateTracesRequest.requests:type_name -> hoptrace.v1.CreateTraceRequest
-	13, // 19: hoptrace.v1.CreateTracesResponse.results:type_name -> hoptrace.v1.CreateTraceResult
-	6,  // 20: hoptrace.v1.CreateTraceResult.trace:type_name -> hoptrace.v1.Trace
-	14, // 21: hoptrace.v1.CreateTraceResult.error:type_name -> hoptrace.v1.RequestError
-	6,  // 22: hoptrace.v1.WatchVerdictsResponse.traces:type_name -> hoptrace.v1.Trace
-	36, // 23: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
-	6,  // 24: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	44, // 25: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
-	38, // 26: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
-	38, // 27: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
-	38, // 28: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
-	6,  // 29: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
-	6,  // 30: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	45, // 31: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
-	6,  // 32: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
-	36, // 33: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
-	27, // 34: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
-	46, // 35: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	47, // 36: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
-	38, // 37: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
-	38, // 38: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
-	42, // 39: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
-	28, // 40: hoptrace.v1.Incident.common_cause:type_name -> hoptrace.v1.CommonCause
-	27, // 41: hoptrace.v1.Incident.members:type_name -> hoptrace.v1.Incident
-	46, // 42: hoptrace.v1.Incident.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	2,  // 43: hoptrace.v1.CommonCause.scope:type_name -> hoptrace.v1.CauseScope
-	3,  // 44: hoptrace.v1.CommonCause.symptom:type_name -> hoptrace.v1.CauseSymptom
-	33, // 45: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
-	34, // 46: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
-	31, // 47: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
-	46, // 48: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
-	36, // 49: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
-	36, // 50: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
-	32, // 51: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
-	36, // 52: hoptrace.v1.CollectorStatus.queue_age:type_name -> google.protobuf.Duration
-	4,  // 53: hoptrace.v1.CollectorStatus.cpu_supply:type_name -> hoptrace.v1.CPUSupply
-	9,  // 54: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
-	11, // 55: hoptrace.v1.TraceService.CreateTraces:input_type -> hoptrace.v1.CreateTracesRequest
-	17, // 56: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
-	19, // 57: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
-	21, // 58: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
-	15, // 59: hoptrace.v1.TraceService.WatchVerdicts:input_type -> hoptrace.v1.WatchVerdictsRequest
-	23, // 60: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
-	25, // 61: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
-	29, // 62: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
-	48, // 63: hoptrace.v1.TraceService.CheckSwitches:input_type -> hoptrace.v1.CheckSwitchesRequest
-	10, // 64: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
-	12, // 65: hoptrace.v1.TraceService.CreateTraces:output_type -> hoptrace.v1.CreateTracesResponse
-	18, // 66: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
-	20, // 67: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
-	22, // 68: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
-	16, // 69: hoptrace.v1.TraceService.WatchVerdicts:output_type -> hoptrace.v1.WatchVerdictsResponse
-	24, // 70: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
-	26, // 71: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
-	30, // 72: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
-	49, // 73: hoptrace.v1.TraceService.CheckSwitches:output_type -> hoptrace.v1.CheckSwitchesResponse
-	64, // [64:74] is the sub-list for method output_type
-	54, // [54:64] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	39, // 6: hoptrace.v1.Trace.submit_time:type_name -> google.protobuf.Timestamp
+	40, // 7: hoptrace.v1.Trace.verdict:type_name -> hoptrace.v1.Verdict
+	39, // 8: hoptrace.v1.Trace.verdict_time:type_name -> google.protobuf.Timestamp
+	41, // 9: hoptrace.v1.Trace.evidence:type_name -> hoptrace.v1.Evidence
+	42, // 10: hoptrace.v1.Trace.late_records:type_name -> hoptrace.v1.LateRecords
+	43, // 11: hoptrace.v1.Trace.notices:type_name -> hoptrace.v1.Uncertainty
+	9,  // 12: hoptrace.v1.Trace.rule_owners:type_name -> hoptrace.v1.RuleOwner
+	8,  // 13: hoptrace.v1.Trace.wording:type_name -> hoptrace.v1.Wording
+	7,  // 14: hoptrace.v1.Trace.lead:type_name -> hoptrace.v1.Lead
+	7,  // 15: hoptrace.v1.Wording.lead:type_name -> hoptrace.v1.Lead
+	44, // 16: hoptrace.v1.RuleOwner.direction:type_name -> hoptrace.v1.Direction
+	5,  // 17: hoptrace.v1.CreateTraceRequest.request:type_name -> hoptrace.v1.TraceRequest
+	1,  // 18: hoptrace.v1.CreateTraceRequest.earlier_attempts:type_name -> hoptrace.v1.EarlierAttempts
+	6,  // 19: hoptrace.v1.CreateTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	10, // 20: hoptrace.v1.CreateTracesRequest.requests:type_name -> hoptrace.v1.CreateTraceRequest
+	14, // 21: hoptrace.v1.CreateTracesResponse.results:type_name -> hoptrace.v1.CreateTraceResult
+	6,  // 22: hoptrace.v1.CreateTraceResult.trace:type_name -> hoptrace.v1.Trace
+	15, // 23: hoptrace.v1.CreateTraceResult.error:type_name -> hoptrace.v1.RequestError
+	6,  // 24: hoptrace.v1.WatchVerdictsResponse.traces:type_name -> hoptrace.v1.Trace
+	37, // 25: hoptrace.v1.GetTraceRequest.wait:type_name -> google.protobuf.Duration
+	6,  // 26: hoptrace.v1.GetTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	45, // 27: hoptrace.v1.ListTracesRequest.outcome:type_name -> hoptrace.v1.Outcome
+	39, // 28: hoptrace.v1.ListTracesRequest.since:type_name -> google.protobuf.Timestamp
+	39, // 29: hoptrace.v1.ListTracesRequest.until:type_name -> google.protobuf.Timestamp
+	39, // 30: hoptrace.v1.ListTracesRequest.verdict_since:type_name -> google.protobuf.Timestamp
+	6,  // 31: hoptrace.v1.ListTracesResponse.traces:type_name -> hoptrace.v1.Trace
+	6,  // 32: hoptrace.v1.WatchTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	46, // 33: hoptrace.v1.WatchTraceResponse.progress:type_name -> hoptrace.v1.Progress
+	6,  // 34: hoptrace.v1.CancelTraceResponse.trace:type_name -> hoptrace.v1.Trace
+	37, // 35: hoptrace.v1.ListIncidentsRequest.period:type_name -> google.protobuf.Duration
+	28, // 36: hoptrace.v1.ListIncidentsResponse.incidents:type_name -> hoptrace.v1.Incident
+	47, // 37: hoptrace.v1.ListIncidentsResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	48, // 38: hoptrace.v1.Incident.site:type_name -> hoptrace.v1.LossSite
+	39, // 39: hoptrace.v1.Incident.first_time:type_name -> google.protobuf.Timestamp
+	39, // 40: hoptrace.v1.Incident.last_time:type_name -> google.protobuf.Timestamp
+	43, // 41: hoptrace.v1.Incident.unproven:type_name -> hoptrace.v1.Uncertainty
+	29, // 42: hoptrace.v1.Incident.common_cause:type_name -> hoptrace.v1.CommonCause
+	28, // 43: hoptrace.v1.Incident.members:type_name -> hoptrace.v1.Incident
+	47, // 44: hoptrace.v1.Incident.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	2,  // 45: hoptrace.v1.CommonCause.scope:type_name -> hoptrace.v1.CauseScope
+	3,  // 46: hoptrace.v1.CommonCause.symptom:type_name -> hoptrace.v1.CauseSymptom
+	34, // 47: hoptrace.v1.GetStatusResponse.controllers:type_name -> hoptrace.v1.ControllerStatus
+	35, // 48: hoptrace.v1.GetStatusResponse.collectors:type_name -> hoptrace.v1.CollectorStatus
+	32, // 49: hoptrace.v1.GetStatusResponse.archive:type_name -> hoptrace.v1.ArchiveStatus
+	47, // 50: hoptrace.v1.GetStatusResponse.unreachable_switches:type_name -> hoptrace.v1.UnreachableSwitch
+	37, // 51: hoptrace.v1.ArchiveStatus.retention:type_name -> google.protobuf.Duration
+	37, // 52: hoptrace.v1.ArchiveStatus.evidence_retention:type_name -> google.protobuf.Duration
+	33, // 53: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
+	37, // 54: hoptrace.v1.CollectorStatus.queue_age:type_name -> google.protobuf.Duration
+	4,  // 55: hoptrace.v1.CollectorStatus.cpu_supply:type_name -> hoptrace.v1.CPUSupply
+	10, // 56: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
+	12, // 57: hoptrace.v1.TraceService.CreateTraces:input_type -> hoptrace.v1.CreateTracesRequest
+	18, // 58: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
+	20, // 59: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
+	22, // 60: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
+	16, // 61: hoptrace.v1.TraceService.WatchVerdicts:input_type -> hoptrace.v1.WatchVerdictsRequest
+	24, // 62: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
+	26, // 63: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
+	30, // 64: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
+	49, // 65: hoptrace.v1.TraceService.CheckSwitches:input_type -> hoptrace.v1.CheckSwitchesRequest
+	11, // 66: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
+	13, // 67: hoptrace.v1.TraceService.CreateTraces:output_type -> hoptrace.v1.CreateTracesResponse
+	19, // 68: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
+	21, // 69: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
+	23, // 70: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
+	17, // 71: hoptrace.v1.TraceService.WatchVerdicts:output_type -> hoptrace.v1.WatchVerdictsResponse
+	25, // 72: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
+	27, // 73: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
+	31, // 74: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
+	50, // 75: hoptrace.v1.TraceService.CheckSwitches:output_type -> hoptrace.v1.CheckSwitchesResponse
+	66, // [66:76] is the sub-list for method output_type
+	56, // [56:66] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_api_proto_init() }
@@ -3151,14 +3252,14 @@ func file_hoptrace_v1_api_proto_init() {
 	file_hoptrace_v1_evidence_proto_init()
 	file_hoptrace_v1_record_proto_init()
 	file_hoptrace_v1_verdict_proto_init()
-	file_hoptrace_v1_api_proto_msgTypes[27].OneofWrappers = []any{}
+	file_hoptrace_v1_api_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_api_proto_rawDesc), len(file_hoptrace_v1_api_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

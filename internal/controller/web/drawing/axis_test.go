@@ -19,3 +19,16 @@ func TestGridAxisGivesTheWholePeriodOfAColumn(t *testing.T) {
 		t.Errorf("ticks = %q, expected %q", ticks, expected)
 	}
 }
+
+func TestTimelineBarsAreProportionalToTheirScale(t *testing.T) {
+	start := time.Date(2027, 1, 8, 2, 0, 0, 0, time.UTC)
+	path := explain.Path{Timeline: &explain.Timeline{Losses: make([]explain.Remark, 1), Periods: []explain.Period{
+		{Start: start, End: start, LossRate: 0.2}, {Start: start, End: start, LossRate: 0.1},
+	}}}
+	if timeline := NewTimeline(path); !timeline.HasScale || timeline.MaxPercentage != 20 || timeline.Bars[0].Path != "M0 40h1v-40H0z" || timeline.Bars[1].Path != "M0 40h1v-20H0z" {
+		t.Errorf("timeline = %+v, expected bars of full and half height on a scale to 20%%", timeline)
+	}
+	if path.Result = (&pb.DirectionResult{IsLossRateUnknown: true}); NewTimeline(path).HasScale {
+		t.Error("the timeline has a scale, expected none for an unknown loss rate")
+	}
+}
