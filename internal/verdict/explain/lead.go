@@ -179,7 +179,7 @@ func (w wording) describeUnprovenGroup(group packetGroup) string {
 	case group.cause.GetIsCausedByTracing():
 		return w.formatShare(group.getSeenCount(), result) + " lost because of tracing itself. The flow's other packets arrived."
 	case group.getSeenCount() > 0:
-		return w.formatShare(group.getSeenCount(), result) + " not seen to arrive" + w.formatSamplePeriod(result) + ", which is no proof of loss."
+		return w.formatShare(group.getSeenCount(), result) + " unaccounted for" + w.formatSamplePeriod(result) + ", which is no proof of loss."
 	case result.GetDeliveredCount() > 0:
 		return w.formatSample(result.GetDeliveredCount(), result) + " arrived, but that does not rule out loss."
 	default:
@@ -209,7 +209,6 @@ func (w wording) locateSite(group packetGroup) string {
 
 // causeWording has what each reason says of the switch %s. It blames none.
 var causeWording = map[pb.InconclusiveReason]string{
-	pb.InconclusiveReason_no_traffic:             "%s watched for the flow, and nothing matched",
 	pb.InconclusiveReason_hop_not_armed:          "%s was not ready to record packets",
 	pb.InconclusiveReason_hop_restarted:          "%s restarted or lost its trace rule",
 	pb.InconclusiveReason_hop_unreachable:        "%s did not answer",
@@ -232,6 +231,8 @@ func (w wording) locateCause(group packetGroup) string {
 	switch parts := splitCause(group.result, cause); {
 	case cause.GetReason() == pb.InconclusiveReason_unsampled_loss:
 		return "Not proven: counters miss most " + cmp.Or(formatCountedLocation(cause), wholePathLocation) + "."
+	case cause.GetReason() == pb.InconclusiveReason_no_traffic:
+		return "Nothing matched" + prefixIfSet(" at ", cause.GetSwitchId()) + "."
 	case cause.GetIsCausedByTracing():
 		return "The link to " + cause.GetSwitchId() + " refuses marked packets."
 	case cause.GetAddressedSwitchId() != "":
