@@ -28,8 +28,6 @@ const (
 // replyWatcher watches for replies at the ports that no delivery has shown.
 type replyWatcher struct {
 	*traceProgress
-	// isPredicting is set once the flow has been idle.
-	isPredicting bool
 }
 
 // followDeliveries acts on the deliveries in a status of s.
@@ -176,14 +174,14 @@ func (w *replyWatcher) predictReplyOrigins() {
 	if !w.plan.GetTraceReplies() || w.plan.GetPacketCap() < 2 || w.loss.hasDelivery || w.phase != marking {
 		return
 	}
-	if !w.isPredicting {
+	if !w.wasIdle {
 		index := slices.IndexFunc(w.origins, (*origin).isOpen)
 		if index < 0 || w.hasOrigin(func(o *origin) bool { return o.hasMatched }) {
 			return
 		}
 		dueTime := w.origins[index].stateTime + predictionDelay
 		w.wakeAt(dueTime)
-		if w.isPredicting = w.now >= dueTime; !w.isPredicting {
+		if w.wasIdle = w.now >= dueTime; !w.wasIdle {
 			return
 		}
 	}

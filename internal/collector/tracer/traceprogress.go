@@ -14,6 +14,8 @@ type traceProgress struct {
 	analysis    analysisCache
 	termination terminationState
 	attachment  attachment
+	// wasIdle is set if no packet matched for predictionDelay after a sampler had opened.
+	wasIdle bool
 
 	// writeTime is when the write in flight began.
 	writeTime time.Duration

@@ -19,3 +19,15 @@ func TestRepliesFromTwoPortsGiveNoLossWithASlowStore(t *testing.T) {
 		}
 	})
 }
+
+// The reply sampler marks its first packet, and waits for the store until its next grant. The other connections have no flow counters until then.
+func TestRepliesOfARunningWildcardGiveNoLossWithASlowStore(t *testing.T) {
+	const seedCount = 3
+	for name, tracerFault := range map[string]string{"agent in user space": "", "offload": "tracer-fault kind=use_offload id=offload\n"} {
+		script := "store_delay=300ms\nflow packets_per_second=200 source_port_count=3 reply\n" + twoHosts +
+			"trace tag=1 submit_time=8s packet_cap=300 marks_per_second=30 window=1m deadline=5m trace_replies\n" + tracerFault
+		if matchCount := countVerdicts(t, script, "outcome=no_loss", seedCount); matchCount < seedCount {
+			t.Errorf("%s: %d of %d verdicts are no_loss, expected all", name, matchCount, seedCount)
+		}
+	}
+}
