@@ -39,3 +39,18 @@ Installing the reply's rule at submission was calculated and not built (`experim
 | and the backends of load balancers | 1.2 s |
 
 The inventory does not know a load balancer's backends, and 30% of the traces end at one. The gain that is within reach is 0.3 s, for wider rules at the busiest switches.
+
+## The wait after the first reply
+
+On OVN under QEMU, 2 of 24 healthy traces of three bulk TCP connections were `sample_incomplete` for their replies. The guess was that the datapath could not mark some acknowledgements;
+the evidence had `datapath_unmarkable_count` 0 in all 24. A reply sampler starts with one ID, so that a single reply can be marked. That mark began the period, and the next grant
+followed after a status and a store write: 1.0 and 1.3 s in the two traces, and under 0.7 s in the others. A flow counter starts at its connection's first mark, so the other two connections had none then.
+
+| option | result |
+|---|---|
+| A larger first grant | Not built. A one-way flow would lose those IDs, and a slower write would still outlast them. |
+| Leave the first packet out in the proof | Not built. The grant would not have declared it, and each trace would store another step group. |
+| The first ID of every wildcard's reply origin is a discovery ID | 20 backends were inconclusive, because the waits of the later ones lie in the period of the first. At 3 marks a second it only delayed the period. |
+| **That, if the flow is already sending, has one exit and 10 or more marks a second** | Chosen. With a store delay of 300 ms, 6 of 6 simulated traces are `no_loss`, from 0. |
+
+The replies of that wait are now before the period, like those before the sampler opened. If the flow began during the trace they still count as missed.

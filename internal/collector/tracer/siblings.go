@@ -27,14 +27,16 @@ func (g *grantPlanner) grantFirstID(grants []*pb.Grant, o *origin) []*pb.Grant {
 	if !g.canSpareFirstIDs() {
 		allowed.end = 1
 	}
-	return appendGrants(grants, uint32(o.index), o.epoch, o.isReply() && g.isWildcardSending(), 1, allowed, countProvisionalIDs(g.plan.GetPacketCap()))
+	return appendGrants(grants, uint32(o.index), o.epoch, o.isReply() && g.startsRepliesAtSecondGrant(), 1, allowed, countProvisionalIDs(g.plan.GetPacketCap()))
 }
 
-// isWildcardSending reports whether packets of a wildcard have matched, so that its replies may be flowing before their sampler
-// opens. The single first ID of that sampler is then a discovery ID. As a part of the sample, it would begin the period with
-// the wait for the next grant, in which the other connections have neither marks nor flow counters.
-func (t *originTable) isWildcardSending() bool {
-	return t.isWildcard() && t.hasOrigin(func(o *origin) bool { return !o.isReply() && o.hasMatched })
+// startsRepliesAtSecondGrant reports whether the single first ID of a reply origin is a discovery ID, because the replies of a
+// wildcard may be flowing already. As a part of the sample, it would begin the period with the wait for the next grant, in which
+// the other connections have neither marks nor flow counters. At a low mark rate that wait ends before the second mark is due, and
+// with several exits it lies in the period of the others.
+func (g *grantPlanner) startsRepliesAtSecondGrant() bool {
+	return g.isWildcard() && g.hasOrigin(func(o *origin) bool { return !o.isReply() && o.hasMatched }) &&
+		g.computeMarkingTime(1) <= timing.statusPollInterval && !g.hasSession(g.mayBeOneOfManyExits)
 }
 
 // stopIdleSiblings stops the forward origins that have not matched once the others have used the rest of the cap.
