@@ -243,6 +243,9 @@ func (a *Agent) DeclareUncountedDrops(startTime time.Duration) {
 	h := &a.drops
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if last := len(h.unwatchedSpans) - 1; last >= 0 && h.unwatchedSpans[last].end >= startTime {
+		startTime, h.unwatchedSpans = min(startTime, h.unwatchedSpans[last].start), h.unwatchedSpans[:last]
+	}
 	if h.unwatchedSpans = append(h.unwatchedSpans, timeSpan{startTime, a.now()}); len(h.unwatchedSpans) > maxDropEventCount {
 		h.unwatchedSpans[1].start, h.unwatchedSpans = min(h.unwatchedSpans[0].start, h.unwatchedSpans[1].start), h.unwatchedSpans[1:]
 	}

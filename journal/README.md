@@ -13,6 +13,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [fail-closed-costs](fail-closed-costs.md) | Measure each fail-closed form alone | Under 0.8 points of conclusive verdicts each in mixed schedules. Agents without fingerprints cost 4.1, and unreported floods 2.9 where every schedule has an agent of protocol 1 |
 | [all-clear-scope](all-clear-scope.md) | Each remaining false all-clear gets an observation, fails closed, or narrows its claim | Three cases are limits of the method. The costs in conclusive verdicts are listed |
 | [switch-check](switch-check.md) | Collectors ask each agent for its limitations, over a connection of their own | An operator learns before the first ticket why a switch cannot be traced |
+| [drop-history](drop-history.md) | Agents keep a day of drop counts, and report them by age | A ticket about the past gets counts, and a flow to trace |
 | [kernel-causes](kernel-causes.md) | Each cause that the kernel gives is a drop reason with its own advice | Four field cases get their cause; a full connection table no longer hides its host |
 | [advice](advice.md) | Agents report a default deny, a rule's own name and what they cannot do | No next step changes a shared rule, or offers an option that cannot help |
 | [hop-counters](hop-counters.md) | The `Visit` of an unmarked packet carries a wildcard's match from the arrival to the leave | Rare loss of short connections is located in every hop. Without such counters, sparse marks fail closed |

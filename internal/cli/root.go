@@ -39,7 +39,7 @@ func NewRootCommand() *cobra.Command {
 		}
 	}
 	addGroup("Tracing", newTraceCommand(), newBatchCommand(), newRerunCommand(), newWatchCommand(), newCancelCommand(), newParseFlowCommand())
-	addGroup("Results", newGetCommand(), newListCommand(), newIncidentsCommand(), newVerifyCommand())
+	addGroup("Results", newGetCommand(), newListCommand(), newIncidentsCommand(), newDropsCommand(), newVerifyCommand())
 	addGroup("Operation", append(daemon.Commands(), newParentCommand("agent", "Run an agent beside a switch", linux.NewCommand(), ovs.NewCommand()), newInventoryCommand(), newEnrolmentCommand(), newStatusCommand(), newCheckCommand())...)
 	root.AddCommand(newVersionCommand())
 	return root

@@ -121,18 +121,11 @@ func TestWatchTraceTakesProgressFromTheSecondDriver(t *testing.T) {
 	server := startWithInventory(t, controller.Config{CollectorClient: owner.Client()})
 	trace, err := server.createTrace(t.Context(), newValidRequest(), "")
 	requireNoError(t, err)
-	heartbeat := &pb.ControllerHeartbeat{RunId: 1, Name: "peer"}
+	var collectors []*pb.CollectorStatus
 	for rank, name := range ownership.NewTable([]string{"a", "b"}).GetDrivers(mark.Tag(trace.GetTag())) {
-		heartbeat.Collectors = append(heartbeat.Collectors, &pb.CollectorStatus{Name: name, Address: strings.TrimPrefix([]string{owner.URL, driver.URL}[rank], "https://")})
+		collectors = append(collectors, &pb.CollectorStatus{Name: name, Address: strings.TrimPrefix([]string{owner.URL, driver.URL}[rank], "https://")})
 	}
-	startTask(t, func(ctx context.Context) (err error) {
-		for err == nil && contexttime.Sleep(ctx, ownership.HeartbeatInterval/2) {
-			heartbeat.Sequence, heartbeat.WallTime = heartbeat.Sequence+1, time.Now().UnixNano()
-			err = server.store.PutHeartbeat(ctx, heartbeat, nil)
-		}
-		return ctx.Err()
-	})
-	storetest.WaitUntil(t, "both collectors are listed", func() bool { return len(server.getStatus(t).GetCollectors()) == 2 })
+	server.announceCollectors(t, collectors)
 	ctx, cancel := context.WithTimeout(t.Context(), storetest.Timeout)
 	defer cancel()
 	stream, err := server.traces.WatchTrace(ctx, connect.NewRequest(&pb.WatchTraceRequest{Id: trace.GetId()}))
@@ -238,4 +231,17 @@ func TestGetVMReportsTheTenantOfEachNIC(t *testing.T) {
 			t.Errorf("%s: response = %v, expected %v with 2 NICs", vm, response.Msg, expected)
 		}
 	}
+}
+
+// announceCollectors writes the heartbeats of another controller that has collectors, and returns when s lists them.
+func (s *testServer) announceCollectors(t *testing.T, collectors []*pb.CollectorStatus) {
+	heartbeat := &pb.ControllerHeartbeat{RunId: 1, Name: "peer", Collectors: collectors}
+	startTask(t, func(ctx context.Context) (err error) {
+		for err == nil && contexttime.Sleep(ctx, ownership.HeartbeatInterval/2) {
+			heartbeat.Sequence, heartbeat.WallTime = heartbeat.Sequence+1, time.Now().UnixNano()
+			err = s.store.PutHeartbeat(ctx, heartbeat, nil)
+		}
+		return ctx.Err()
+	})
+	storetest.WaitUntil(t, "all collectors are listed", func() bool { return len(s.getStatus(t).GetCollectors()) == len(collectors) })
 }

@@ -50,7 +50,7 @@ func (c *Controller) CheckSwitches(ctx context.Context, request *connect.Request
 	if len(switches) > checkPageSize {
 		switches, response.NextPageToken = switches[:checkPageSize], switches[checkPageSize-1].GetId()
 	}
-	answers, err := c.describeAgents(ctx, switches)
+	answers, err := c.describeAgents(ctx, switches, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +106,8 @@ func (c *Controller) selectSwitches(ctx context.Context, request *pb.CheckSwitch
 	return slices.Collect(maps.Values(switches)), nil
 }
 
-func listSwitchesOfVM(ctx context.Context, current *store.Inventory, vm string) (switchIDs []string, err error) {
+// listNICsOfVM fails if vm has none.
+func listNICsOfVM(ctx context.Context, current *store.Inventory, vm string) ([]*pb.NIC, error) {
 	if err := inventory.ValidateName("vm", vm); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -114,6 +115,11 @@ func listSwitchesOfVM(ctx context.Context, current *store.Inventory, vm string) 
 	if err == nil && len(nics) == 0 {
 		err = newError(connect.CodeNotFound, "vm is %q, which is not in the inventory", vm)
 	}
+	return nics, err
+}
+
+func listSwitchesOfVM(ctx context.Context, current *store.Inventory, vm string) (switchIDs []string, err error) {
+	nics, err := listNICsOfVM(ctx, current, vm)
 	for _, nic := range nics {
 		network, networkError := current.GetNetwork(ctx, nic.GetNetworkId())
 		switchIDs = slices.Concat(switchIDs, []string{nic.GetSwitchId()}, nic.GetGatewayIds(), network.GetRouterIds(), network.GetGatewayIds())
@@ -122,9 +128,9 @@ func listSwitchesOfVM(ctx context.Context, current *store.Inventory, vm string) 
 	return switchIDs, err
 }
 
-// describeAgents returns an answer for each of switches. It fails unless a collector has tried each.
-func (c *Controller) describeAgents(ctx context.Context, switches []*pb.Switch) (map[string]*pb.AgentAnswer, error) {
-	request := &pb.DescribeAgentsRequest{AgentAddresses: map[string]string{}}
+// describeAgents returns an answer for each of switches. It fails unless a collector has tried each. dropQuery may be nil.
+func (c *Controller) describeAgents(ctx context.Context, switches []*pb.Switch, dropQuery *pb.DropQuery) (map[string]*pb.AgentAnswer, error) {
+	request := &pb.DescribeAgentsRequest{AgentAddresses: map[string]string{}, DropQuery: dropQuery}
 	for _, entry := range switches {
 		request.AgentAddresses[entry.GetId()] = entry.GetAgentAddress()
 	}
@@ -146,10 +152,17 @@ func (c *Controller) describeAgents(ctx context.Context, switches []*pb.Switch) 
 				lastError = fmt.Errorf("collector %s: %w", collectors[index].GetName(), err)
 				return
 			}
+			reachedCount := 0
 			for switchID := range request.GetAgentAddresses() {
 				if answer := response.Msg.GetAnswers()[switchID]; answer != nil && (answers[switchID] == nil || answer.GetError() == "") {
 					answers[switchID] = answer
 				}
+				if answer := answers[switchID]; answer != nil && answer.GetError() == "" {
+					reachedCount++
+				}
+			}
+			if reachedCount == len(switches) {
+				cancel() // A slower collector has nothing to add.
 			}
 		})
 	}

@@ -71,6 +71,8 @@ type Controller struct {
 	verdictStreams *waiterLimiter
 	watches        sharedWatches
 	reads          readQueues
+	// dropRequestCount is the number of running calls of ListDrops.
+	dropRequestCount atomic.Int32
 	// stopped is closed when Run returns, and ends the calls that wait.
 	stopped chan struct{}
 }

@@ -41,6 +41,7 @@ var requiredRoles = map[string]auth.Role{
 	hoptracev1connect.TraceServiceWatchTraceProcedure:          auth.RoleViewer,
 	hoptracev1connect.TraceServiceListTracesProcedure:          auth.RoleViewer,
 	hoptracev1connect.TraceServiceListIncidentsProcedure:       auth.RoleViewer,
+	hoptracev1connect.TraceServiceListDropsProcedure:           auth.RoleViewer,
 	hoptracev1connect.TraceServiceGetStatusProcedure:           auth.RoleViewer,
 	hoptracev1connect.InventoryServiceGetVMProcedure:           auth.RoleViewer,
 	hoptracev1connect.InventoryServiceImportInventoryProcedure: auth.RoleAdmin,

@@ -138,6 +138,11 @@ func (c *Client) ListIncidents(ctx context.Context, request *pb.ListIncidentsReq
 	return callTraceService(ctx, c, traceService.ListIncidents, request)
 }
 
+// ListDrops returns the drop histories of a VM or a switch.
+func (c *Client) ListDrops(ctx context.Context, request *pb.ListDropsRequest) (*pb.ListDropsResponse, error) {
+	return callTraceService(ctx, c, traceService.ListDrops, request)
+}
+
 // CheckSwitches checks one page of switches.
 func (c *Client) CheckSwitches(ctx context.Context, request *pb.CheckSwitchesRequest) (*pb.CheckSwitchesResponse, error) {
 	return callTraceService(ctx, c, traceService.CheckSwitches, request)

@@ -84,6 +84,7 @@ func NewHandler(service Service, authenticator auth.Authenticator, signOuts Sign
 		"GET /traces/{id}/export":  s.exportTrace,
 		"POST /traces/{id}/cancel": s.cancelTrace,
 		"GET /check":               s.showCheck,
+		"GET /drops":               s.showDrops,
 		"GET /incidents":           s.showIncidents,
 		"/":                        reportUnknownPage,
 	} {

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -44,6 +45,8 @@ type Link struct {
 	messageCount uint64
 	timer        agent.Timer
 	timerTime    time.Duration
+	// description waits for Next. It has no tag, so only a partition delays it.
+	description *pb.AgentDescription
 }
 
 // OpenLink starts a session of the current agent with collector. notify is called when Next may have a new message.
@@ -102,6 +105,9 @@ func (l *Link) Handle(message *pb.CollectorMessage) {
 	if message.HeartbeatInterval != nil && l.session != nil { // Faults apply to the heartbeats themselves.
 		l.session.Handle(&pb.CollectorMessage{HeartbeatInterval: message.HeartbeatInterval})
 	}
+	if message.GetRequestsDescription() && l.session != nil {
+		l.session.Handle(&pb.CollectorMessage{RequestsDescription: true, DropQuery: message.GetDropQuery()})
+	}
 	l.mutex.Lock()
 	plan, now := l.injector.plan.Load(), l.injector.config.Clock.Now()
 	l.releaseBlocked(plan, now)
@@ -125,6 +131,9 @@ func (l *Link) Next() *pb.AgentMessage {
 		l.pullMessages(plan, now)
 	}
 	var message *pb.AgentMessage
+	if l.description != nil {
+		message, l.description = &pb.AgentMessage{Description: l.description}, nil
+	}
 	for size := 0; l.responses.PeekTime() <= now; {
 		if size += proto.Size(l.responses.Peek().message); message == nil {
 			message = &pb.AgentMessage{}
@@ -152,6 +161,7 @@ func (l *Link) pullMessages(plan *Plan, now time.Duration) {
 		pull = l.session.NextStatuses
 	}
 	for message := pull(); message != nil; message = pull() {
+		l.description = cmp.Or(message.GetDescription(), l.description)
 		if l.lifetime.omitsFloodReports {
 			message = removeFloodReports(message)
 		}

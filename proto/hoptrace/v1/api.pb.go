@@ -2823,7 +2823,7 @@ var File_hoptrace_v1_api_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15hoptrace/v1/api.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17hoptrace/v1/check.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\x1a\x19hoptrace/v1/verdict.proto\"\xbd\x04\n" +
+	"\x15hoptrace/v1/api.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17hoptrace/v1/check.proto\x1a\x1bhoptrace/v1/collector.proto\x1a\x17hoptrace/v1/drops.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\x1a\x19hoptrace/v1/verdict.proto\"\xbd\x04\n" +
 	"\fTraceRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x10\n" +
 	"\x03nic\x18\x02 \x01(\tR\x03nic\x12%\n" +
@@ -3076,7 +3076,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\tCPUSupply\x12\x12\n" +
 	"\x0ecpu_sufficient\x10\x00\x12\x13\n" +
 	"\x0fcpu_constrained\x10\x01\x12\x0f\n" +
-	"\vcpu_starved\x10\x022\xc6\x06\n" +
+	"\vcpu_starved\x10\x022\x92\a\n" +
 	"\fTraceService\x12P\n" +
 	"\vCreateTrace\x12\x1f.hoptrace.v1.CreateTraceRequest\x1a .hoptrace.v1.CreateTraceResponse\x12S\n" +
 	"\fCreateTraces\x12 .hoptrace.v1.CreateTracesRequest\x1a!.hoptrace.v1.CreateTracesResponse\x12G\n" +
@@ -3089,7 +3089,8 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\vCancelTrace\x12\x1f.hoptrace.v1.CancelTraceRequest\x1a .hoptrace.v1.CancelTraceResponse\x12V\n" +
 	"\rListIncidents\x12!.hoptrace.v1.ListIncidentsRequest\x1a\".hoptrace.v1.ListIncidentsResponse\x12J\n" +
 	"\tGetStatus\x12\x1d.hoptrace.v1.GetStatusRequest\x1a\x1e.hoptrace.v1.GetStatusResponse\x12V\n" +
-	"\rCheckSwitches\x12!.hoptrace.v1.CheckSwitchesRequest\x1a\".hoptrace.v1.CheckSwitchesResponseB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"\rCheckSwitches\x12!.hoptrace.v1.CheckSwitchesRequest\x1a\".hoptrace.v1.CheckSwitchesResponse\x12J\n" +
+	"\tListDrops\x12\x1d.hoptrace.v1.ListDropsRequest\x1a\x1e.hoptrace.v1.ListDropsResponseB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_api_proto_rawDescOnce sync.Once
@@ -3156,7 +3157,9 @@ var file_hoptrace_v1_api_proto_goTypes = []any{
 	(*UnreachableSwitch)(nil),     // 47: hoptrace.v1.UnreachableSwitch
 	(*LossSite)(nil),              // 48: hoptrace.v1.LossSite
 	(*CheckSwitchesRequest)(nil),  // 49: hoptrace.v1.CheckSwitchesRequest
-	(*CheckSwitchesResponse)(nil), // 50: hoptrace.v1.CheckSwitchesResponse
+	(*ListDropsRequest)(nil),      // 50: hoptrace.v1.ListDropsRequest
+	(*CheckSwitchesResponse)(nil), // 51: hoptrace.v1.CheckSwitchesResponse
+	(*ListDropsResponse)(nil),     // 52: hoptrace.v1.ListDropsResponse
 }
 var file_hoptrace_v1_api_proto_depIdxs = []int32{
 	36, // 0: hoptrace.v1.TraceRequest.flow:type_name -> hoptrace.v1.Flow
@@ -3225,18 +3228,20 @@ var file_hoptrace_v1_api_proto_depIdxs = []int32{
 	26, // 63: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
 	30, // 64: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
 	49, // 65: hoptrace.v1.TraceService.CheckSwitches:input_type -> hoptrace.v1.CheckSwitchesRequest
-	11, // 66: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
-	13, // 67: hoptrace.v1.TraceService.CreateTraces:output_type -> hoptrace.v1.CreateTracesResponse
-	19, // 68: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
-	21, // 69: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
-	23, // 70: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
-	17, // 71: hoptrace.v1.TraceService.WatchVerdicts:output_type -> hoptrace.v1.WatchVerdictsResponse
-	25, // 72: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
-	27, // 73: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
-	31, // 74: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
-	50, // 75: hoptrace.v1.TraceService.CheckSwitches:output_type -> hoptrace.v1.CheckSwitchesResponse
-	66, // [66:76] is the sub-list for method output_type
-	56, // [56:66] is the sub-list for method input_type
+	50, // 66: hoptrace.v1.TraceService.ListDrops:input_type -> hoptrace.v1.ListDropsRequest
+	11, // 67: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
+	13, // 68: hoptrace.v1.TraceService.CreateTraces:output_type -> hoptrace.v1.CreateTracesResponse
+	19, // 69: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
+	21, // 70: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
+	23, // 71: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
+	17, // 72: hoptrace.v1.TraceService.WatchVerdicts:output_type -> hoptrace.v1.WatchVerdictsResponse
+	25, // 73: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
+	27, // 74: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
+	31, // 75: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
+	51, // 76: hoptrace.v1.TraceService.CheckSwitches:output_type -> hoptrace.v1.CheckSwitchesResponse
+	52, // 77: hoptrace.v1.TraceService.ListDrops:output_type -> hoptrace.v1.ListDropsResponse
+	67, // [67:78] is the sub-list for method output_type
+	56, // [56:67] is the sub-list for method input_type
 	56, // [56:56] is the sub-list for extension type_name
 	56, // [56:56] is the sub-list for extension extendee
 	0,  // [0:56] is the sub-list for field type_name
@@ -3249,6 +3254,7 @@ func file_hoptrace_v1_api_proto_init() {
 	}
 	file_hoptrace_v1_check_proto_init()
 	file_hoptrace_v1_collector_proto_init()
+	file_hoptrace_v1_drops_proto_init()
 	file_hoptrace_v1_evidence_proto_init()
 	file_hoptrace_v1_record_proto_init()
 	file_hoptrace_v1_verdict_proto_init()

@@ -51,8 +51,13 @@ func NewTimeline(path explain.Path) *Timeline {
 		left, width := period.Start.Sub(start).Milliseconds(), max(1, period.End.Sub(period.Start).Milliseconds()*9/10)
 		timeline.Bars = append(timeline.Bars, Bar{period.Tone, fmt.Sprintf("M%d %dh%dv-%dH%dz", left, timelineHeight, width, height, left), period.Text})
 	}
-	for index := range axisTickCount {
-		timeline.Ticks = append(timeline.Ticks, explain.FormatClock(start.Add(end.Sub(start)/(axisTickCount-1)*time.Duration(index))))
-	}
+	timeline.Ticks = listClockTicks(start, end)
 	return timeline
+}
+
+func listClockTicks(start, end time.Time) (ticks []string) {
+	for index := range axisTickCount {
+		ticks = append(ticks, explain.FormatClock(start.Add(end.Sub(start)/(axisTickCount-1)*time.Duration(index))))
+	}
+	return ticks
 }

@@ -59,6 +59,8 @@ const (
 	// TraceServiceCheckSwitchesProcedure is the fully-qualified name of the TraceService's
 	// CheckSwitches RPC.
 	TraceServiceCheckSwitchesProcedure = "/hoptrace.v1.TraceService/CheckSwitches"
+	// TraceServiceListDropsProcedure is the fully-qualified name of the TraceService's ListDrops RPC.
+	TraceServiceListDropsProcedure = "/hoptrace.v1.TraceService/ListDrops"
 )
 
 // TraceServiceClient is a client for the hoptrace.v1.TraceService service.
@@ -81,6 +83,8 @@ type TraceServiceClient interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// CheckSwitches says which switches can be traced, and for the others why not and what to change.
 	CheckSwitches(context.Context, *connect.Request[v1.CheckSwitchesRequest]) (*connect.Response[v1.CheckSwitchesResponse], error)
+	// ListDrops reads the counts of dropped packets that the switches keep for a day.
+	ListDrops(context.Context, *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error)
 }
 
 // NewTraceServiceClient constructs a client for the hoptrace.v1.TraceService service. By default,
@@ -154,6 +158,12 @@ func NewTraceServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(traceServiceMethods.ByName("CheckSwitches")),
 			connect.WithClientOptions(opts...),
 		),
+		listDrops: connect.NewClient[v1.ListDropsRequest, v1.ListDropsResponse](
+			httpClient,
+			baseURL+TraceServiceListDropsProcedure,
+			connect.WithSchema(traceServiceMethods.ByName("ListDrops")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -169,6 +179,7 @@ type traceServiceClient struct {
 	listIncidents *connect.Client[v1.ListIncidentsRequest, v1.ListIncidentsResponse]
 	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	checkSwitches *connect.Client[v1.CheckSwitchesRequest, v1.CheckSwitchesResponse]
+	listDrops     *connect.Client[v1.ListDropsRequest, v1.ListDropsResponse]
 }
 
 // CreateTrace calls hoptrace.v1.TraceService.CreateTrace.
@@ -221,6 +232,11 @@ func (c *traceServiceClient) CheckSwitches(ctx context.Context, req *connect.Req
 	return c.checkSwitches.CallUnary(ctx, req)
 }
 
+// ListDrops calls hoptrace.v1.TraceService.ListDrops.
+func (c *traceServiceClient) ListDrops(ctx context.Context, req *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error) {
+	return c.listDrops.CallUnary(ctx, req)
+}
+
 // TraceServiceHandler is an implementation of the hoptrace.v1.TraceService service.
 type TraceServiceHandler interface {
 	// CreateTrace returns after the trace is durable.
@@ -241,6 +257,8 @@ type TraceServiceHandler interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// CheckSwitches says which switches can be traced, and for the others why not and what to change.
 	CheckSwitches(context.Context, *connect.Request[v1.CheckSwitchesRequest]) (*connect.Response[v1.CheckSwitchesResponse], error)
+	// ListDrops reads the counts of dropped packets that the switches keep for a day.
+	ListDrops(context.Context, *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error)
 }
 
 // NewTraceServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -310,6 +328,12 @@ func NewTraceServiceHandler(svc TraceServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(traceServiceMethods.ByName("CheckSwitches")),
 		connect.WithHandlerOptions(opts...),
 	)
+	traceServiceListDropsHandler := connect.NewUnaryHandler(
+		TraceServiceListDropsProcedure,
+		svc.ListDrops,
+		connect.WithSchema(traceServiceMethods.ByName("ListDrops")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/hoptrace.v1.TraceService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case TraceServiceCreateTraceProcedure:
@@ -332,6 +356,8 @@ func NewTraceServiceHandler(svc TraceServiceHandler, opts ...connect.HandlerOpti
 			traceServiceGetStatusHandler.ServeHTTP(w, r)
 		case TraceServiceCheckSwitchesProcedure:
 			traceServiceCheckSwitchesHandler.ServeHTTP(w, r)
+		case TraceServiceListDropsProcedure:
+			traceServiceListDropsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -379,4 +405,8 @@ func (UnimplementedTraceServiceHandler) GetStatus(context.Context, *connect.Requ
 
 func (UnimplementedTraceServiceHandler) CheckSwitches(context.Context, *connect.Request[v1.CheckSwitchesRequest]) (*connect.Response[v1.CheckSwitchesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.TraceService.CheckSwitches is not implemented"))
+}
+
+func (UnimplementedTraceServiceHandler) ListDrops(context.Context, *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.TraceService.ListDrops is not implemented"))
 }

@@ -1,0 +1,27 @@
+# A day of drop counts
+
+A ticket that says "it happened at 03:00" had no answer: only earlier traces were kept.
+
+| question | options | choice |
+|---|---|---|
+| Where the counts stay | In a central store; in the agents | In the agents. 40,600 switches would write every minute for the few that a ticket asks about. A restart loses them, and says so. |
+| The way to them | A new service of the collectors; the description that `hoptrace check` requests | The description, with a query. An agent of 0.3.0 already answers that exchange. The controller now stops waiting once one collector has every answer. |
+| Wrong clocks | Wall times with an offset; ages | Ages on the agent's monotonic clock, which the controller dates. The price is that a switch's minutes begin at its agent's start, so they are printed to the second. |
+| The budget | A dense day for each series, 11.5 KB; one ring for all; a limit for each minute | The last: 512 cells of 16 bytes. The first holds only 1,400 series, and with the second a flood would erase the night. A full minute counts by reason alone. |
+| A drop without a port | Leave it out of a VM's view; show its count; a gap | A gap. The underlay's queue drops a VM's packets after the kernel has forgotten the port, so leaving it out is a false zero, and the count is other tenants' too. |
+| Ports | A table of all; a log of changes | The log, of 4,096 hashes of 16 bytes. A forgotten change counts as a detachment. |
+| A reused port | Compare networks; show only the latest attachment | The latter, from the minute after the detachment. The inventory has no network numbers and no times, and one network can have several tenants. A tenant loses the history of a VM that was restarted; an operator keeps it. |
+| The rule on Linux | Trace each packet in nftables; simulate an example on OVN; none | None. The first costs every packet, and the second would give one packet's rule to all with its key. Each series has an example flow, and its trace names the rule. |
+| Emptying the kernel's table | Delete idle keys; a generation in the key | The generation, with a grace period before the deletion, so that no increment is lost. An idle table costs three system calls a second. |
+
+The lab's link between a collector and a stand-in discarded descriptions, so `hoptrace check` called every stand-in older than 0.4.0. The first test on a cluster showed that.
+
+## Measurements
+
+On 3 cores of a busy Xeon VM.
+
+| what | result |
+|---|---|
+| The heap of a history with 600 causes in each of 1,500 minutes | 14.0 MB |
+| `CountDrops`, from 1 thread; from 3 threads on one series | 135 ns; 254 ns |
+| The report of that whole day | 35 to 38 ms |
