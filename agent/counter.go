@@ -37,12 +37,23 @@ type counter struct {
 	isLive       bool
 	liveSince    time.Duration
 	entries      []*selectorEntry[counterQualifier, matchCounts]
-	// initialCount and initialMarkedCount are the sums of entries when the counter went live.
-	initialCount, initialMarkedCount uint64
+	// initialSums are those of entries when the counter went live.
+	initialSums countSums
 }
 
-// matchCounts counts the packets of one flow, and those of them that are marked.
-type matchCounts struct{ all, marked atomic.Uint64 }
+// matchCounts has the three counts of a pb.CounterReading for one flow.
+type matchCounts struct{ all, marked, compact atomic.Uint64 }
+
+type countSums struct{ all, marked, compact uint64 }
+
+// countKinds selects the counts of matchCounts that include a packet.
+type countKinds uint8
+
+const (
+	countedAsPacket countKinds = 1 << iota
+	countedAsMarked
+	countedAsCompact
+)
 
 // applyCounter creates the counter that request describes. The flows of an existing counter do not change.
 func (a *Agent) applyCounter(t *trace, request *pb.Counter) {
@@ -71,16 +82,16 @@ func (a *Agent) startCounter(t *trace, c *counter) {
 	}
 	a.openTunnelHopCounter(t, c)
 	c.isLive = true
-	c.initialCount, c.initialMarkedCount = c.sumEntries()
+	c.initialSums = c.sumEntries()
 	c.liveSince = a.now()
 	a.requestWatermark(t)
 }
 
-func (c *counter) sumEntries() (packetCount, markedCount uint64) {
+func (c *counter) sumEntries() (sums countSums) {
 	for _, entry := range c.entries {
-		packetCount, markedCount = packetCount+entry.value.all.Load(), markedCount+entry.value.marked.Load()
+		sums = countSums{sums.all + entry.value.all.Load(), sums.marked + entry.value.marked.Load(), sums.compact + entry.value.compact.Load()}
 	}
-	return packetCount, markedCount
+	return sums
 }
 
 func (t *trace) findOrCreateCounter(request *pb.Counter, config *Config) *counter {
@@ -135,19 +146,19 @@ func (a *Agent) readCounters(t *trace, watermark *pb.Watermark) {
 		if !c.isLive {
 			continue
 		}
-		packetCount, markedCount := c.sumEntries()
+		sums := c.sumEntries()
 		reading := &pb.CounterReading{
 			CounterId: c.id, Peer: c.peer, Sent: c.sent, ArmedSince: int64(c.liveSince), IsFiltered: c.filter != flow.Filter{},
-			PacketCount: packetCount - c.initialCount, ReadTime: watermark.GetTime(),
+			PacketCount: sums.all - c.initialSums.all, CompactCount: sums.compact - c.initialSums.compact, ReadTime: watermark.GetTime(),
 		}
 		switch {
 		case a.config.Offload != nil && c.sent:
-			reading.PacketCount = a.config.Offload.CountMatches(c.installation.rule.ID)
+			reading.PacketCount, reading.CompactCount = a.config.Offload.CountMatches(c.installation.rule.ID), 0
 		case a.config.Offload != nil:
 			// The datapath leaves out each compact mark that it has passed to the hooks, and those have counted the unclaimed ones.
 			reading.PacketCount += a.config.Offload.CountMatches(c.installation.rule.ID)
 		case c.sent:
-			reading.MarkedCount = new(markedCount - c.initialMarkedCount)
+			reading.MarkedCount = new(sums.marked - c.initialSums.marked)
 		}
 		if c.sent {
 			reading.ReadTime = int64(a.now())
@@ -156,23 +167,34 @@ func (a *Agent) readCounters(t *trace, watermark *pb.Watermark) {
 	}
 }
 
-func (a *Agent) countRequested(end tunnelEnd, packet *Packet, isMarked bool) {
+func (a *Agent) countRequested(end tunnelEnd, packet *Packet, kinds countKinds) {
 	if a.counterTable.isEmpty() {
 		return
 	}
-	a.countMatches(packet.Flow.Network, end, packet, isMarked)
+	a.countMatches(packet.Flow.Network, end, packet, kinds)
 }
 
 // countMatches counts every match, however long it has waited: a count of 0 proves a loss, and Packet.ReceiveDelay may
 // come from a wall clock.
-func (a *Agent) countMatches(network uint32, end tunnelEnd, packet *Packet, isMarked bool) {
+func (a *Agent) countMatches(network uint32, end tunnelEnd, packet *Packet, kinds countKinds) {
 	for entry := range a.counterTable.findEntries(network, &packet.Flow) {
 		// A fragment or a segment may be part of a packet that matched the filter at the first hop.
 		isPart := packet.FragmentOffset != 0 || packet.FragmentLength != 0 || packet.SegmentCount > 1
 		if entry.qualifier.tunnelEnd == end && (isPart || entry.qualifier.filter.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size)) {
-			if entry.value.all.Add(packet.getSegmentCount()); isMarked {
-				entry.value.marked.Add(1)
-			}
+			entry.value.add(packet.getSegmentCount(), kinds)
 		}
+	}
+}
+
+// add counts a packet of segmentCount segments, of which only the last has a mark.
+func (m *matchCounts) add(segmentCount uint64, kinds countKinds) {
+	if kinds&countedAsPacket != 0 {
+		m.all.Add(segmentCount)
+	}
+	if kinds&countedAsMarked != 0 {
+		m.marked.Add(1)
+	}
+	if kinds&countedAsCompact != 0 {
+		m.compact.Add(1)
 	}
 }

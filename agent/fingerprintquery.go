@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -26,9 +27,9 @@ type fingerprintQuery struct {
 	fingerprint uint32
 	start, end  time.Duration
 	answer      *pb.FingerprintAnswer
-	// isListing and matched are the fields lists_fingerprints and matched_fingerprints.
-	isListing bool
-	matched   []uint32
+	// These are the fields includes_compact, lists_fingerprints and matched_fingerprints.
+	includesCompact, isListing bool
+	matched                    []uint32
 }
 
 // drainPeriod is a finished Drain: each packet that had reached the switch by start has an entry that is dated by finish.
@@ -65,7 +66,7 @@ func parseQuery(message *pb.FingerprintQuery) *fingerprintQuery {
 	return &fingerprintQuery{
 		id: message.GetQueryId(), tunnelEnd: tunnelEnd{peer: message.GetPeer(), sent: message.GetSent()}, tuple: tuple,
 		fingerprint: message.GetFingerprint(), start: time.Duration(message.GetStart()), end: time.Duration(message.GetEnd()),
-		isListing: message.GetListsFingerprints(), matched: message.GetMatchedFingerprints(),
+		includesCompact: message.GetIncludesCompact(), isListing: message.GetListsFingerprints(), matched: message.GetMatchedFingerprints(),
 	}
 }
 
@@ -223,31 +224,43 @@ func (s *ringScan) setCompleteSince(query *scannedQuery, completeSince time.Dura
 
 // countPackets is run for queries about one fingerprint each.
 func (s *ringScan) countPackets(offloaded FingerprintRings) {
-	matches := fingerprintMatches{times: map[uint64][]time.Duration{}}
+	matches := fingerprintMatches{entries: map[uint64][]matchedEntry{}}
 	for _, query := range s.queries {
 		matches.watch(computeLinkKey(query.tunnelEnd, &query.tuple), query.fingerprint)
 	}
 	completeSince := s.readRing(offloaded, matches.add)
-	for _, times := range matches.times {
-		slices.Sort(times)
+	for _, entries := range matches.entries {
+		slices.SortFunc(entries, func(left, right matchedEntry) int { return cmp.Compare(left.time, right.time) })
+		for index := 1; index < len(entries); index++ {
+			entries[index].compactCount += entries[index-1].compactCount
+		}
 	}
 	for index := range s.queries {
 		query := &s.queries[index]
-		times := matches.times[joinKeys(computeLinkKey(query.tunnelEnd, &query.tuple), query.fingerprint)]
-		countUntil := func(last time.Duration) int {
-			return sort.Search(len(times), func(index int) bool { return times[index] > last })
+		entries := matches.entries[joinKeys(computeLinkKey(query.tunnelEnd, &query.tuple), query.fingerprint)]
+		countUntil := func(last time.Duration) uint64 {
+			count := sort.Search(len(entries), func(index int) bool { return entries[index].time > last })
+			if count > 0 && !query.includesCompact {
+				count -= entries[count-1].compactCount
+			}
+			return uint64(count)
 		}
-		earlierCount, _ := slices.BinarySearch(times, query.start)
 		query.result = &pb.FingerprintAnswer{
-			QueryId: query.id, PacketCount: uint64(countUntil(query.end) - earlierCount), LateCount: uint64(countUntil(query.lateEnd) - countUntil(query.end)),
+			QueryId: query.id, PacketCount: countUntil(query.end) - countUntil(max(query.start, math.MinInt64+1)-1), LateCount: countUntil(query.lateEnd) - countUntil(query.end),
 		}
 		s.setCompleteSince(query, completeSince)
 	}
 }
 
-// fingerprintMatches collects the times of the packets that have a watched link and fingerprint.
+// matchedEntry is one packet of a ring. compactCount is 1 if it had the compact mark, and after sorting the sum up to this packet.
+type matchedEntry struct {
+	time         time.Duration
+	compactCount int
+}
+
+// fingerprintMatches collects the packets that have a watched link and fingerprint.
 type fingerprintMatches struct {
-	times map[uint64][]time.Duration
+	entries map[uint64][]matchedEntry
 	// filter has a bit for the low 16 bits of each watched fingerprint. It spares most packets the lookup.
 	filter [1 << 10]uint64
 }
@@ -255,21 +268,22 @@ type fingerprintMatches struct {
 func joinKeys(linkKey, value uint32) uint64 { return uint64(linkKey)<<32 | uint64(value) }
 
 func (m *fingerprintMatches) watch(linkKey, value uint32) {
-	m.times[joinKeys(linkKey, value)] = nil
+	m.entries[joinKeys(linkKey, value)] = nil
 	m.filter[uint16(value)/64] |= 1 << (value % 64)
 }
 
 func (m *fingerprintMatches) add(linkKey uint32, entry FingerprintEntry) {
+	matched := matchedEntry{time: entry.Time}
 	if entry.IsClaimed {
-		return
+		matched.compactCount = 1
 	}
 	for index := range max(entry.SegmentCount, 1) {
 		value := fingerprint.ComputeForSegment(entry.Fingerprint, index, entry.SegmentPayloadSize)
 		if m.filter[uint16(value)/64]>>(value%64)&1 == 0 {
 			continue
 		}
-		if times, isWatched := m.times[joinKeys(linkKey, value)]; isWatched {
-			m.times[joinKeys(linkKey, value)] = append(times, entry.Time)
+		if entries, isWatched := m.entries[joinKeys(linkKey, value)]; isWatched {
+			m.entries[joinKeys(linkKey, value)] = append(entries, matched)
 		}
 	}
 }

@@ -70,8 +70,8 @@ type FingerprintEntry struct {
 	SegmentCount, SegmentPayloadSize uint16
 	// ConnectionKey is the result of fingerprint.ComputeConnectionKey.
 	ConnectionKey uint16
-	// IsClaimed is set for an arrival with the compact mark for which Visit.IsCountedAsMarked is true. That mark may be false, so the
-	// sender may list the packet as unmarked. Only FingerprintAnswer.matched_count includes it.
+	// IsClaimed is set for an arrival with the compact mark whose Visit is marked. That mark may be false, so the sender may list the
+	// packet as unmarked. A query counts it only with includes_compact or matched_fingerprints.
 	IsClaimed bool
 }
 

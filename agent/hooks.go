@@ -139,13 +139,15 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 	if packet.HasCompactMark && a.config.HasCompactMarks {
 		visit = a.arriveCompact(makeArrival(peer, link, packet), packet)
 	}
-	if visit.IsCountedAsMarked() {
-		a.keepFingerprints(tunnelEnd{peer: peer}, packet, true)
+	a.keepFingerprints(tunnelEnd{peer: peer}, packet, visit.IsMarked())
+	if visit.IsMarked() {
 		a.keepClaimedArrival(peer, packet)
+	}
+	if visit.isClaimed() {
+		a.countRequested(tunnelEnd{peer: peer}, packet, countedAsCompact)
 		return visit
 	}
-	a.countRequested(tunnelEnd{peer: peer}, packet, false)
-	a.keepFingerprints(tunnelEnd{peer: peer}, packet, false)
+	a.countRequested(tunnelEnd{peer: peer}, packet, countedAsPacket)
 	if !visit.IsMarked() && !a.flowCounters.isEmpty() {
 		a.countUnmarked(pb.EventKind_arrive, peer, packet)
 	}
@@ -200,7 +202,13 @@ func (a *Agent) LeaveToTunnel(visit Visit, peer string, link pb.Link, sentMark [
 	isWithheldProbe := visit.fields&probeField != 0 && sentMark == nil
 	isCountedAsSent := !packet.IsCountedAsUnmarked && !isWithheldProbe
 	if isCountedAsSent {
-		a.countRequested(tunnelEnd{peer: peer, sent: true}, packet, sentMark != nil || a.isSentCompact(visit, packet))
+		kinds := countedAsPacket
+		if sentMark != nil {
+			kinds |= countedAsMarked
+		} else if a.isSentCompact(visit, packet) {
+			kinds |= countedAsMarked | countedAsCompact
+		}
+		a.countRequested(tunnelEnd{peer: peer, sent: true}, packet, kinds)
 	}
 	if !a.rings.isEmpty() && isCountedAsSent {
 		a.keepFingerprints(tunnelEnd{peer: peer, sent: true}, packet, (sentMark != nil && isValidMark(sentMark)) || a.isSentCompact(visit, packet))

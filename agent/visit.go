@@ -42,9 +42,8 @@ func (v Visit) IsMarked() bool { return v.tag != 0 }
 // IsCompact reports whether the packet arrived with the compact mark. It can leave with no other.
 func (v Visit) IsCompact() bool { return v.fields&compactField != 0 }
 
-// IsCountedAsMarked reports whether the receive counters and the fingerprint rings must leave the packet out. They include one
-// with a compact mark that no trace has claimed.
-func (v Visit) IsCountedAsMarked() bool { return v.IsMarked() && v.fields&unclaimedField == 0 }
+// isClaimed reports whether the packet arrived with the compact mark, and a trace had claimed it by then.
+func (v Visit) isClaimed() bool { return v.fields&(compactField|unclaimedField) == compactField }
 
 // IsCounted reports whether a hop counter has taken the packet for unmarked, and expects its Visit at a Leave hook.
 func (v Visit) IsCounted() bool { return v.counts != nil }

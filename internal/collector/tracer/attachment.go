@@ -31,6 +31,9 @@ type attachment struct {
 	leasedStartTime time.Duration
 	// expectsNoRecords is set if this tracer's verdict waited for every packet, and no hop has declined its release.
 	expectsNoRecords bool
+	// reportTime is since when every hop on the path has reported, if hasAllReports is set.
+	reportTime    time.Duration
+	hasAllReports bool
 }
 
 // computeAttachmentEnd returns the latest time at which late records are attached.
@@ -88,9 +91,9 @@ func (t *Tracer) attach() {
 	isQuiet := t.termination.closeTime != unset && !t.hasSession(func(s *session) bool {
 		return !t.analyzer.isDrained(s) && !t.isAccountedFor(s) && (s.isOnPath || !t.isLongUnreachable(s))
 	})
-	isReleasable := func(s *session) bool {
-		return isExpired || (!t.mayJoinElsewhere(s) && (t.isAccountedFor(s) || (isQuiet && t.analyzer.isDrained(s))))
-	}
+	hasReported := func(s *session) bool { return t.isAccountedFor(s) || (isQuiet && t.analyzer.isDrained(s)) }
+	keepsLeaves := t.keepsCompactLeaves(hasReported)
+	isReleasable := func(s *session) bool { return isExpired || (!keepsLeaves && !t.mayJoinElsewhere(s) && hasReported(s)) }
 	for _, s := range t.sessions {
 		// The release takes the place of the first poll, unless a write holds it up.
 		if s.release == nil && (!isReleasable(s) || t.now >= a.startTime+timing.minPollInterval) {
@@ -116,6 +119,29 @@ func (t *Tracer) attach() {
 	if t.isAttachmentOver() {
 		t.write(&pb.TraceUpdate{State: proto.CloneOf(t.state), Finished: true})
 	}
+}
+
+// keepsCompactLeaves reports whether no hop may be released yet. Fingerprints are not stored, so another driver or the next owner
+// can join a hop's visits only while the earlier hops still have their leaves.
+func (t *Tracer) keepsCompactLeaves(hasReported func(*session) bool) bool {
+	if !t.compact.isUsed && !t.log.HasCompactRecords() {
+		return false
+	}
+	a := &t.attachment
+	if !a.hasAllReports {
+		a.reportTime = t.now
+	}
+	// Beside a dead zone, the batch traces would keep their rules at every other hop for the whole period.
+	a.hasAllReports = !t.hasSession(func(s *session) bool {
+		return s.isOnPath && !hasReported(s) && (s.sharedOutage == 0 || !t.plan.GetIsBatch())
+	})
+	releaseTime := a.reportTime
+	if t.state.GetNeedsSecondDriver() {
+		// The other driver may need that long to reach a hop that has come back.
+		releaseTime += timing.longOutageRetryDelay + timing.secondDriverEndDelay
+	}
+	t.wakeAt(releaseTime)
+	return !a.hasAllReports || t.now < releaseTime
 }
 
 // mayJoinElsewhere reports whether s has visits whose leaves only the trace's other driver may hold. That one releases s then.
@@ -161,6 +187,10 @@ func (t *Tracer) sendAttachmentRequest(s *session) {
 	}
 	if s.unansweredSince != unset || s.release != nil {
 		dueTime = min(dueTime, s.computeRetryTime())
+	}
+	// The delay between retries must not use up the end of the period.
+	if lastPollTime := t.computeAttachmentEnd() - timing.answerTimeout; s.release == nil && s.subscribeTime < lastPollTime {
+		dueTime = min(dueTime, lastPollTime)
 	}
 	if t.wakeAt(dueTime); t.now < dueTime {
 		return

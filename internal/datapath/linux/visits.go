@@ -171,7 +171,7 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 	case event.Kind == hooks.Arrived:
 		packet.IsAddressed = d.isAddressed(view, event)
 		logged := d.tracer.ArriveFromTunnel(peer, link, encodedMark, &packet)
-		if logged.IsCountedAsMarked() {
+		if logged.IsMarked() {
 			d.hooks.ClaimFingerprint(event)
 		}
 		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, logged: logged, hasUnknownSource: view.peers[event.Peer.Get()] == ""})

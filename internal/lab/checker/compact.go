@@ -32,9 +32,9 @@ func (c *traceCheck) isAttributable(hop *hopTruth, epoch *epochTruth, sequence i
 		}
 		isArrive := record.Kind == uint8(arrival.Action.GetRecordKind())
 		hasLeave := p.has(func(sent *event) bool {
-			return sent.Action == ledger.Sent && sent.IsCompact && arrival.receives(sent) && stored.hasAllRecords(sent, packetID)
+			return sent.Action == ledger.Sent && sent.IsCompact && arrival.receives(sent) && stored.hasAllRecords(p, sent, packetID)
 		})
-		return !hasLeave || (!isArrive && !stored.hasAllRecords(arrival, packetID))
+		return !hasLeave || (!isArrive && !stored.hasAllRecords(p, arrival, packetID))
 	})
 }
 
@@ -58,25 +58,53 @@ func (c *traceCheck) mayStandForLostRetransmission(p *packetTruth, sent *event) 
 }
 
 // checkEachPacket calls check for each of packetIDs, and returns the first error. Equal packets with the compact mark are
-// interchangeable, so one that passes may take the place of one that fails, if it is not in packetIDs itself.
+// interchangeable, so one that passes may take the place of one that fails, if it is not in packetIDs itself or has a duplicate.
 func (c *traceCheck) checkEachPacket(packetIDs packetset.Set, check func(packetID int) error) error {
 	var substituteIDs []int
-	isSubstitute := func(otherID int) bool {
-		return !packetIDs.Contains(otherID) && !slices.Contains(substituteIDs, otherID) && check(otherID) == nil
-	}
 	for packetID := range packetIDs.All() {
 		err := check(packetID)
 		if err == nil {
 			continue
 		}
 		equalIDs := c.listEqualPackets(packetID)
-		index := slices.IndexFunc(equalIDs, isSubstitute)
+		index := slices.IndexFunc(equalIDs, func(otherID int) bool {
+			return (!packetIDs.Contains(otherID) || c.hasEquivalentDuplicate(otherID, packetID)) && !slices.Contains(substituteIDs, otherID) && check(otherID) == nil
+		})
 		if index < 0 {
 			return err
 		}
 		substituteIDs = append(substituteIDs, equalIDs[index])
 	}
 	return nil
+}
+
+// hasEquivalentDuplicate reports whether a compact link delivered packetID twice, and not clearly before the equal packet otherID was
+// marked. A link that duplicates one and loses the other gives both its ends, and the tenant, the same bytes as a healthy one.
+func (t *truth) hasEquivalentDuplicate(packetID, otherID int) bool {
+	if packetID == otherID {
+		return false
+	}
+	p, other := &t.packets[packetID], &t.packets[otherID]
+	return other.mark != nil && p.has(func(second *event) bool {
+		return second.Action == ledger.Arrived && second.IsCompact && second.time >= other.mark.time.Add(-armingTolerance) && p.has(func(first *event) bool {
+			return first != second && first.Action == ledger.Arrived && first.isAtSameVisit(second) && first.hasSameFragment(second)
+		})
+	})
+}
+
+// isMatchWithDuplicates reports whether isMatch holds for packetID, or for an equal packet whose duplicate stands for it.
+func (t *truth) isMatchWithDuplicates(packetID int, isMatch func(*packetTruth) bool) bool {
+	return isMatch(&t.packets[packetID]) || slices.ContainsFunc(t.listEqualPackets(packetID), func(otherID int) bool {
+		return t.hasEquivalentDuplicate(otherID, packetID) && isMatch(&t.packets[otherID])
+	})
+}
+
+// hadUnclaimedVisit reports whether hop has no record of a packet with the compact mark, whose sender was cut off from the collectors.
+// The claim then comes late, and a visit that another trace has claimed is held only briefly.
+func (c *traceCheck) hadUnclaimedVisit(hop *hopTruth) bool {
+	return slices.ContainsFunc(hop.Details, func(detail ledger.Detail) bool {
+		return detail.Action == ledger.Arrived && detail.IsCompact && detail.Epoch == 0 && c.isCutOff(detail.Peer, c.readableTime)
+	})
 }
 
 // listEqualPackets returns packetID and the packets that left a hop with the same compact mark.
@@ -102,16 +130,26 @@ func (h *hopTruth) mayHaveCompactVisits() bool {
 }
 
 // hasAllRecords reports whether the record of e is stored, and those of the same kind for the other copies and fragments of its visit.
-func (s *storedRecords) hasAllRecords(e *event, packetID int) bool {
+func (s *storedRecords) hasAllRecords(p *packetTruth, e *event, packetID int) bool {
 	if e.getHandoverTime(packetID) == never {
 		return false
 	}
 	counts := s.counts[epochKey{e.hop.SwitchID, e.Epoch}]
+	storedCount := 0
 	for sequence, record := range e.hop.findEpoch(e.Epoch).Records {
 		isOfVisit := int(record.PacketID) == packetID && record.HopIndex == e.HopIndex && record.Kind == uint8(e.Action.GetRecordKind())
 		if isOfVisit && (sequence >= len(counts) || counts[sequence] == 0) {
 			return false
 		}
+		if isOfVisit {
+			storedCount++
+		}
 	}
-	return true
+	// The record of a fragment or a copy may lie in a gap.
+	for index := range p.events {
+		if other := &p.events[index]; other.isAtSameVisit(e) && other.Action == e.Action && other.Epoch == e.Epoch {
+			storedCount--
+		}
+	}
+	return storedCount >= 0
 }

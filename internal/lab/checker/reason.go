@@ -159,7 +159,7 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	case pb.InconclusiveReason_hop_unreachable:
 		return len(hop.Collectors) == 0 && !c.hasControlFault || c.isCutOff(hop.SwitchID, c.readableTime)
 	case pb.InconclusiveReason_records_incomplete:
-		return c.isCutOff(hop.SwitchID, c.readableTime) || c.hadIncompleteRecords(hop)
+		return c.isCutOff(hop.SwitchID, c.readableTime) || c.hadIncompleteRecords(hop) || c.hadUnclaimedVisit(hop)
 	case pb.InconclusiveReason_mark_lost:
 		return c.lostMarks(reply)
 	case pb.InconclusiveReason_mark_unverified:
@@ -405,7 +405,9 @@ func (c *traceCheck) hadIncompleteRecords(hop *hopTruth) bool {
 // lostMarks reports whether a packet of the direction lost its mark, or a fault corrupted marks of the same flow.
 func (c *traceCheck) lostMarks(reply bool) bool {
 	if c.countPackets(reply, func(p *packetTruth) bool {
-		return p.has(func(e *event) bool { return e.MarkMissing || e.Action == ledger.Withheld || c.isCompactMarkUnread(e) })
+		return p.has(func(e *event) bool {
+			return e.MarkMissing || e.Action == ledger.Withheld || c.isCompactMarkUnread(e) || p.arrivesWithoutMark(e)
+		})
 	}) > 0 {
 		return true
 	}
@@ -444,8 +446,14 @@ func (c *traceCheck) hadPacketVanishBefore(hop *hopTruth, reply bool) bool {
 
 // vanishesAfter reports whether the event sent is a send after which its peer did not get the packet with its mark.
 func (p *packetTruth) vanishesAfter(sent *event) bool {
-	return sent.Action == ledger.Sent && (sent.Receiver != "" || p.isLostOnLink(sent) ||
-		p.has(func(arrival *event) bool { return arrival.receives(sent) && arrival.MarkMissing }))
+	return sent.Action == ledger.Sent && (sent.Receiver != "" || p.isLostOnLink(sent) || p.arrivesWithoutMark(sent))
+}
+
+// arrivesWithoutMark reports whether the event sent is a send whose mark the link removed, or replaced by a false compact one.
+func (p *packetTruth) arrivesWithoutMark(sent *event) bool {
+	return sent.Action == ledger.Sent && p.has(func(arrival *event) bool {
+		return arrival.receives(sent) && (arrival.MarkMissing || (arrival.IsCompact && !sent.IsCompact))
+	})
 }
 
 func (c *traceCheck) exceedsTransitBound(p *packetTruth) bool {

@@ -247,11 +247,17 @@ func (c *traceCheck) checkGraph(direction *pb.DirectionResult) error {
 	reply, nodes := isReply(direction), direction.GetNodes()
 	countAt := func(node *pb.PathNode, isMatch func(*packetTruth, *event) bool) int {
 		hop := c.getHop(node.GetSwitchId())
-		return c.countPackets(reply, func(packet *packetTruth) bool {
-			return packet.has(func(e *event) bool {
-				return e.hop == hop && uint32(e.HopIndex) == node.GetHopIndex() && isMatch(packet, e)
-			})
-		})
+		count := 0
+		for packetID := range c.packets {
+			if c.getPacket(packetID, reply) != nil && c.isMatchWithDuplicates(packetID, func(packet *packetTruth) bool {
+				return packet.has(func(e *event) bool {
+					return e.hop == hop && uint32(e.HopIndex) == node.GetHopIndex() && isMatch(packet, e)
+				})
+			}) {
+				count++
+			}
+		}
+		return count
 	}
 	for _, node := range nodes {
 		if err := errors.Join(

@@ -76,6 +76,18 @@ func TestSampleEndsWithALateMigration(t *testing.T) {
 	}
 }
 
+// The direction whose sample ended before the reboot may be no_loss, which is true of its period. The trace must not be.
+func TestRebootOfTheNewHostWithholdsNoLoss(t *testing.T) {
+	for newSwitchID, route := range map[string][]string{"a2": {"a2", "r", "b"}, "b2": {"a", "r", "b2"}} {
+		for _, period := range []string{"start=14s end=26s", "start=15s end=15.3s", "start=16s end=20s", "start=17s end=17.2s"} {
+			script := formatReroute(oneConnection, "geneve", 14500*time.Millisecond, route...) + "tracer-fault kind=stop_switch id=reboot switches=" + newSwitchID + " " + period + "\n"
+			if result, _ := runScript(t, script); result.GetOutcome() == pb.Outcome_no_loss {
+				t.Errorf("outcome = no_loss after a migration to %s, which is down with %s", newSwitchID, period)
+			}
+		}
+	}
+}
+
 func TestDrainedGatewayThatStopsDelaysNoVerdict(t *testing.T) {
 	forEachLink(t, func(t *testing.T, link string) {
 		// A NAT changes the packets, so only its own records connect its two compact links.

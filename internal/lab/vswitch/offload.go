@@ -222,7 +222,7 @@ func (o *offload) arriveFromTunnel(peer string, link pb.Link, encodedMark []byte
 	hasCompactMark := visit != nil && packet.HasCompactMark
 	o.queueHookLocked(packet, func(tracer *agent.Agent, packet *agent.Packet) {
 		reported.reported = tracer.ArriveFromTunnel(peer, link, copiedMark, packet)
-		if hasCompactMark && !reported.reported.IsCountedAsMarked() {
+		if hasCompactMark && !reported.reported.IsMarked() {
 			o.unclaimFingerprint(peer, visit.arrivalKey.fingerprint)
 		}
 	})

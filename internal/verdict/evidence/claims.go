@@ -160,7 +160,7 @@ func (s *summarizer) withholdUnclaimed(vanished []passage) []passage {
 	unjoinedKeys := s.log.listUnjoinedArrivals()
 	return slices.DeleteFunc(vanished, func(mark passage) bool {
 		departure, isCompact := s.describeCompactLeave(mark)
-		hasUnjoinedEqual := unjoinedKeys[s.log.makeLinkKey(s.getLoggingSwitchID(mark.from), mark.from.flowIndex, mark.from.fingerprint)]
+		unjoined, hasUnjoinedEqual := unjoinedKeys[s.log.makeLinkKey(s.getLoggingSwitchID(mark.from), mark.from.flowIndex, mark.from.fingerprint)]
 		if !isCompact {
 			// The packet may have lost its 16-byte mark and got a false one.
 			return hasUnjoinedEqual
@@ -173,7 +173,7 @@ func (s *summarizer) withholdUnclaimed(vanished []passage) []passage {
 		}
 		check := s.checkClaim(receiver, &departure)
 		if check == pb.MarkCheck_marks_unchecked && hasUnjoinedEqual {
-			check = s.explainUnjoinedArrival()
+			check = s.explainUnjoinedArrival(unjoined)
 		}
 		mark.from.setMarkCheck(check)
 		return check != pb.MarkCheck_marks_unchecked
@@ -181,13 +181,20 @@ func (s *summarizer) withholdUnclaimed(vanished []passage) []passage {
 }
 
 // explainUnjoinedArrival returns the pb.MarkCheck of a mark that may be an arrival which has not joined it.
-func (s *summarizer) explainUnjoinedArrival() pb.MarkCheck {
+func (s *summarizer) explainUnjoinedArrival(unattributed unattributedArrivals) pb.MarkCheck {
+	if sender := unattributed.sender; sender != nil && s.findHop(sender.facts.GetSwitchId()).GetCurrentEpoch() == sender.ID() {
+		sender.queries.dueTime = max(sender.queries.dueTime, unattributed.dueTime)
+		return pb.MarkCheck_sender_awaited
+	}
 	for _, epoch := range s.log.epochs {
 		if epoch.HasStaleWatermark() && s.findHop(epoch.facts.GetSwitchId()).GetCurrentEpoch() == epoch.ID() {
 			return pb.MarkCheck_claim_awaited
 		}
 	}
-	return pb.MarkCheck_claim_incomplete
+	if unattributed.hasWaitedLong {
+		return pb.MarkCheck_arrival_stalled
+	}
+	return pb.MarkCheck_arrival_unattributed
 }
 
 // isMissedAt reports whether receiver, which may be nil, cannot report on mark or has reported on a later time. Until then
@@ -195,6 +202,10 @@ func (s *summarizer) explainUnjoinedArrival() pb.MarkCheck {
 func (s *summarizer) isMissedAt(receiver *pb.HopEvidence, mark passage) bool {
 	epoch := s.log.FindEpoch(receiver.GetSwitchId(), receiver.GetCurrentEpoch())
 	return receiver.GetState() != pb.ArmState_armed || epoch == nil || (epoch.hasWatermarkBounds && epoch.watermarkBounds.start >= s.getLeaveTime(mark.from))
+}
+
+func (s *summarizer) hasCompactMark(mark passage) bool {
+	return s.log.events[mark.from.eventIndex].GetHasCompactMark()
 }
 
 func (s *summarizer) describeCompactLeave(mark passage) (departure CompactDeparture, isCompact bool) {

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/curiocloud/hoptrace/mark"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -14,218 +12,154 @@ import (
 // packet in a loop. No receiver can tell them apart, and neither can the tenant. This file matches their arrivals to their leaves one to one, so the
 // number of those that vanished is exact. Order and time decide which of them did.
 
-// timedRecord is a record of the log with its estimated time on the collector's clock.
+// noLeave is the leave index of an arrival that no known leave can have caused.
+const noLeave = -1
+
+// timedRecord is a record of the log with the bounds of its time on the collector's clock.
 type timedRecord struct {
 	*storedRecord
 	epoch *Epoch
-	// uncertainty is the width of the bounds on estimate.
-	estimate, uncertainty int64
+	timeRange
+	// minArrivalTime is set on a leave. No arrival of it, or of a later equal leave, is earlier.
+	minArrivalTime int64
 }
 
-// equalPackets is the records of one linkKey at both ends of the links from its sender.
-type equalPackets struct{ leaves, arrivals []timedRecord }
+func (r timedRecord) getEstimate() int64 { return r.start + (r.end-r.start)/2 }
 
-// matchFunction returns the index of the leave of each arrival, and whether no other would do. Both lists are ordered by time.
-type matchFunction func(leaves, arrivals []timedRecord) (indexes []int, isCertain bool)
-
-// visitID identifies a joined visit.
-type visitID struct {
-	epoch  *Epoch
-	number mark.PacketID
+func (r timedRecord) measureDistance(other timedRecord) int64 {
+	return max(r.getEstimate()-other.getEstimate(), other.getEstimate()-r.getEstimate())
 }
 
-// visitMatch is the leave that the arrival of a visit is matched to.
-type visitMatch struct {
-	leave                  timedRecord
-	isCertain              bool
-	isVisiting, isResolved bool
+func (r timedRecord) getVisitID() visitID { return visitID{r.epoch, r.visitNumber} }
+
+// mayFollow reports whether the clocks allow that the arrival r is of leave.
+func (r timedRecord) mayFollow(leave timedRecord) bool { return r.end >= leave.minArrivalTime }
+
+// equalMarksKey identifies the packets with one linkKey that were sent to peer.
+type equalMarksKey struct {
+	linkKey
+	peer string
 }
 
-// matchEqualMarks corrects the packet IDs and hop indexes of the joined visits.
-func (l *Log) matchEqualMarks() {
-	if !l.join.hasEqualMarks {
-		return
-	}
-	byKey := l.collectEqualPackets()
-	// A packet in a loop passes a link again sooner than the clocks can tell, and the times may then make an arrival follow its own leave.
-	for _, match := range []matchFunction{matchInOrder, matchByPosition} {
-		matches := map[visitID]*visitMatch{}
-		for _, packets := range byKey {
-			l.matchByPeer(packets, match, matches)
-		}
-		l.join.hasCycle = false
-		for _, run := range l.runs {
-			for index := range run.records {
-				l.resolveVisit(visitID{l.epochs[run.epochIndex], run.records[index].visitNumber}, matches)
-			}
-		}
-		if !l.join.hasCycle {
-			break
-		}
-	}
-	for _, run := range l.runs {
-		for index := range run.records {
-			if held := &run.records[index]; held.visitNumber != 0 {
-				l.relabelRecord(held, l.epochs[run.epochIndex].visits.joined[held.visitNumber])
-			}
-		}
-	}
+// markedLink is the leaves of one equalMarksKey, and the arrivals that have joined them. Both are ordered by time.
+type markedLink struct {
+	key              equalMarksKey
+	leaves, arrivals []timedRecord
+	// leaveIndexes has the index of the leave of each arrival, or noLeave.
+	leaveIndexes []int
+	// isCertain is false if the times do not show which leaves have no arrival.
+	isCertain, isInLoop bool
+	// successors are the links on which the packets of arrivals left.
+	successors []*markedLink
 }
 
-// relabelRecord gives held the packet ID and the hop index of visit.
-func (l *Log) relabelRecord(held *storedRecord, visit joinedVisit) {
-	held.packetID, held.isInterchangeable = visit.packetID, visit.isInterchangeable
-	if event := l.events[held.eventIndex]; event.GetHopIndex() != visit.hopIndex {
-		if len(l.events)+2 > maxTableSize {
-			l.join.hasStaleHopIndexes = true
-			return
-		}
-		event = proto.CloneOf(event)
-		event.HopIndex = visit.hopIndex
-		held.eventIndex = l.internEvent(event)
-	}
-}
-
-// resolveVisit derives the packet ID and the hop index of a visit from its matched leave, and first those of that leave's visit.
-func (l *Log) resolveVisit(id visitID, matches map[visitID]*visitMatch) {
-	match := matches[id]
-	if match == nil || match.isResolved {
-		return
-	}
-	if match.isVisiting {
-		l.join.hasCycle = true
-		return
-	}
-	match.isVisiting = true
-	leave := match.leave
-	previous := joinedVisit{packetID: leave.packetID, hopIndex: l.traits[leave.eventIndex].getHopIndex()}
-	if leave.visitNumber != 0 {
-		l.resolveVisit(visitID{leave.epoch, leave.visitNumber}, matches)
-		previous = leave.epoch.visits.joined[leave.visitNumber]
-	}
-	visit := id.epoch.visits.joined[id.number]
-	visit.packetID, visit.hopIndex = previous.packetID, min(previous.hopIndex+1, mark.MaxHopIndex)
-	visit.isInterchangeable = previous.isInterchangeable || !match.isCertain
-	id.epoch.visits.joined[id.number], match.isResolved = visit, true
-}
-
-// collectEqualPackets returns the compact leaves, and the arrivals that have joined them, ordered by time.
-func (l *Log) collectEqualPackets() map[linkKey]equalPackets {
-	byKey := map[linkKey]equalPackets{}
-	for _, run := range l.runs {
-		epoch := l.epochs[run.epochIndex]
-		for index := range run.records {
-			held := &run.records[index]
-			event := l.events[held.eventIndex]
-			isLeave, isArrival := event.GetHasCompactMark(), held.visitNumber != 0 && event.GetKind() == pb.EventKind_arrive
-			if (!isLeave && !isArrival) || !epoch.clock.IsKnown() {
-				continue
-			}
-			earliest, latest := epoch.clock.Earliest(held.time), epoch.clock.Latest(held.time)
-			timed, key := timedRecord{held, epoch, (earliest + latest) / 2, latest - earliest}, l.makeLinkKey(event.GetPeer(), held.flowIndex, held.fingerprint)
-			if isLeave {
-				key.senderID = epoch.facts.GetSwitchId()
-			}
-			packets := byKey[key]
-			if isLeave {
-				packets.leaves = append(packets.leaves, timed)
-			} else {
-				packets.arrivals = append(packets.arrivals, timed)
-			}
-			byKey[key] = packets
-		}
-	}
-	compareTimes := func(left, right timedRecord) int {
-		return cmp.Or(cmp.Compare(left.estimate, right.estimate), cmp.Compare(left.visitNumber, right.visitNumber))
-	}
-	for _, packets := range byKey {
-		slices.SortStableFunc(packets.leaves, compareTimes)
-		slices.SortStableFunc(packets.arrivals, compareTimes)
-	}
-	return byKey
-}
-
-// matchByPeer adds to matches the arrivals at each switch, matched with the leaves to it. A switch to which none was sent has taken
-// over the address of the first.
-func (l *Log) matchByPeer(packets equalPackets, match matchFunction, matches map[visitID]*visitMatch) {
-	if len(packets.leaves) == 0 {
-		return
-	}
-	leavesByPeer, arrivalsByPeer := map[string][]timedRecord{}, map[string][]timedRecord{}
-	for _, leave := range packets.leaves {
-		peer := l.events[leave.eventIndex].GetPeer()
-		leavesByPeer[peer] = append(leavesByPeer[peer], leave)
-	}
-	for _, arrival := range packets.arrivals {
-		peer := arrival.epoch.facts.GetSwitchId()
-		if leavesByPeer[peer] == nil {
-			peer = l.events[packets.leaves[0].eventIndex].GetPeer()
-		}
-		arrivalsByPeer[peer] = append(arrivalsByPeer[peer], arrival)
-	}
-	for peer, arrivals := range arrivalsByPeer {
-		leaves := leavesByPeer[peer]
-		indexes, isCertain := match(leaves, arrivals)
-		for index, arrival := range arrivals {
-			matches[visitID{arrival.epoch, arrival.visitNumber}] = &visitMatch{leave: leaves[indexes[index]], isCertain: isCertain}
-		}
-	}
-}
-
-// matchByPosition gives the first arrival the first leave, and so on. Unless records are missing, no arrival then precedes its leave.
-func matchByPosition(leaves, arrivals []timedRecord) (indexes []int, isCertain bool) {
-	indexes = make([]int, len(arrivals))
-	for index := range indexes {
-		indexes[index] = min(index, len(leaves)-1)
-	}
-	return indexes, len(arrivals) == len(leaves) || len(leaves) == 1
-}
-
-// matchInOrder returns the index of the leave of each arrival. Both lists are ordered by time, and the result keeps that order.
-// Each arrival gets the nearest leave that the others can spare. Arrivals beyond the number of leaves are duplicates.
-// isCertain is false if the times do not show which leaves have no arrival.
+// matchInOrder returns the index of the leave of each arrival. As many leaves as the clocks allow get one, in order, and with the
+// least sum of distances in time. The remaining arrivals are duplicates.
 func matchInOrder(leaves, arrivals []timedRecord) (indexes []int, isCertain bool) {
 	indexes, isCertain = make([]int, len(arrivals)), true
-	nextIndex := len(leaves)
-	for index, arrival := range slices.Backward(arrivals) {
+	var choices []leaveChoice
+	for index, arrival := range arrivals {
 		nearest, isClear := findNearestLeave(leaves, arrival)
-		if len(arrivals) > len(leaves) {
-			nextIndex = nearest + 1
+		if indexes[index], isCertain = nearest, isCertain && isClear; len(choices) < len(leaves) && arrival.mayFollow(leaves[len(choices)]) {
+			choices = append(choices, leaveChoice{arrivalIndex: index, minIndex: nearest, maxIndex: nearest})
 		}
-		indexes[index] = min(nearest, nextIndex-1)
-		if len(arrivals) <= len(leaves) {
-			indexes[index] = max(indexes[index], index)
+	}
+	// Arrivals with the same nearest leave displace each other. The best result lies between moving all of them back and all forward.
+	for index := range choices {
+		front, back := &choices[index], &choices[len(choices)-1-index]
+		if index > 0 {
+			front.maxIndex, back.minIndex = max(front.maxIndex, choices[index-1].maxIndex+1), min(back.minIndex, choices[len(choices)-index].minIndex-1)
 		}
-		nextIndex, isCertain = indexes[index], isCertain && isClear && indexes[index] == nearest
+		front.maxIndex, back.minIndex = min(front.maxIndex, len(leaves)-len(choices)+index), max(back.minIndex, len(choices)-1-index)
 	}
-	if len(arrivals) > len(leaves) {
-		coverAllLeaves(indexes, len(leaves))
+	previous := &leaveChoice{minIndex: noLeave, maxIndex: noLeave, costs: []int64{0}}
+	for index := range choices {
+		choices[index].computeCosts(leaves, arrivals[choices[index].arrivalIndex], previous)
+		previous = &choices[index]
 	}
-	return indexes, isCertain || len(arrivals) == len(leaves) || len(leaves) == 1
+	nextIndex := len(leaves)
+	for _, choice := range slices.Backward(choices) {
+		nextIndex = choice.minIndex + slices.Index(choice.costs, choice.getCostBefore(nextIndex))
+		isCertain = isCertain && indexes[choice.arrivalIndex] == nextIndex
+		indexes[choice.arrivalIndex] = nextIndex
+	}
+	return indexes, isCertain || len(leaves) == 1 || (len(choices) == len(leaves) && len(choices) == len(arrivals))
 }
 
-// coverAllLeaves changes the ascending indexes, of which there are more than leaveCount, so that they skip no leave.
-func coverAllLeaves(indexes []int, leaveCount int) {
-	previous := -1
-	for index := range indexes {
-		remainingCount := len(indexes) - index
-		indexes[index] = max(min(indexes[index], previous+1), leaveCount-remainingCount, previous)
-		previous = indexes[index]
+// leaveChoice is the leaves from minIndex to maxIndex, of which the arrival at arrivalIndex gets one.
+type leaveChoice struct {
+	arrivalIndex, minIndex, maxIndex int
+	// costs has, for each of them, the least sum of distances up to this arrival if it gets that leave or an earlier one.
+	costs []int64
+}
+
+// getCostBefore returns the least sum of distances if the arrival of c gets a leave before leaveIndex, which is above minIndex.
+func (c *leaveChoice) getCostBefore(leaveIndex int) int64 {
+	return c.costs[min(leaveIndex-1, c.maxIndex)-c.minIndex]
+}
+
+func (c *leaveChoice) computeCosts(leaves []timedRecord, arrival timedRecord, previous *leaveChoice) {
+	cost := fact.DistantFuture
+	for index := c.minIndex; index <= c.maxIndex; index++ {
+		if arrival.mayFollow(leaves[index]) {
+			cost = min(cost, previous.getCostBefore(index)+arrival.measureDistance(leaves[index]))
+		}
+		c.costs = append(c.costs, cost)
 	}
 }
 
-// findNearestLeave returns the index of the leave that is nearest to arrival in time, and whether the clocks allow no other.
+// findNearestLeave returns the index of the leave that arrival may follow and that is nearest to it in time, or noLeave.
+// isClear is set if the clocks allow no other.
 func findNearestLeave(leaves []timedRecord, arrival timedRecord) (nearest int, isClear bool) {
-	after, _ := slices.BinarySearchFunc(leaves, arrival.estimate, func(leave timedRecord, target int64) int { return cmp.Compare(leave.estimate, target) })
-	measureDistance := func(index int) int64 {
-		return max(leaves[index].estimate-arrival.estimate, arrival.estimate-leaves[index].estimate)
+	possibleCount, _ := slices.BinarySearchFunc(leaves, arrival.end+1, func(leave timedRecord, target int64) int { return cmp.Compare(leave.minArrivalTime, target) })
+	if leaves = leaves[:possibleCount]; len(leaves) == 0 {
+		return noLeave, true
 	}
+	after, _ := slices.BinarySearchFunc(leaves, arrival.getEstimate(), func(leave timedRecord, target int64) int { return cmp.Compare(leave.getEstimate(), target) })
+	measureDistance := func(index int) int64 { return arrival.measureDistance(leaves[index]) }
 	nearest = min(after, len(leaves)-1)
 	if nearest > 0 && measureDistance(nearest-1) < measureDistance(nearest) {
 		nearest--
 	}
-	bound := 2*measureDistance(nearest) + arrival.uncertainty + leaves[nearest].uncertainty
+	bound := 2*measureDistance(nearest) + arrival.end - arrival.start + leaves[nearest].end - leaves[nearest].start
 	return nearest, (nearest == 0 || measureDistance(nearest-1) > bound) && (nearest == len(leaves)-1 || measureDistance(nearest+1) > bound)
+}
+
+// leaveSpan is the equal marks that may have vanished in place of one of them.
+type leaveSpan struct {
+	// firstTime and lastTime are those of their leaves, on the sender's clock. startTime is the result of findVisitStart for the first.
+	firstTime, lastTime, startTime int64
+}
+
+// findLeaveSpan returns the span of mark, which vanished. At least as many marks vanished in it as the matching says, because
+// each arrival that it gave to an earlier leave precedes the span.
+func (s *summarizer) findLeaveSpan(mark passage) leaveSpan {
+	own := leaveSpan{mark.from.time, mark.from.time, s.findVisitStart(mark)}
+	if !s.log.join.hasEqualMarks {
+		return own
+	}
+	key := s.log.makeLinkKey(s.getLoggingSwitchID(mark.from), mark.from.flowIndex, mark.from.fingerprint)
+	link := s.log.join.links[equalMarksKey{key, s.getAddressedID(mark.from)}]
+	if link == nil || len(link.arrivals) == 0 {
+		return own
+	}
+	minArrivalTime, arrivalIndex := fact.DistantFuture, len(link.arrivals)-1
+	for index, leave := range slices.Backward(link.leaves) {
+		if leave.epoch.index != mark.from.epochIndex {
+			continue
+		}
+		for arrivalIndex >= 0 && link.leaveIndexes[arrivalIndex] > index {
+			arrivalIndex--
+		}
+		if leave.time < mark.from.time && (arrivalIndex < 0 || link.arrivals[arrivalIndex].end < minArrivalTime) {
+			break
+		}
+		own.firstTime, own.lastTime, minArrivalTime = min(own.firstTime, leave.time), max(own.lastTime, leave.time), leave.minArrivalTime
+		if leave.time < mark.from.time {
+			own.startTime = min(own.startTime, minArrivalTime)
+		}
+	}
+	return own
 }
 
 // awaitEqualMarks keeps each mark of link from counting as lost while a later equal one may be under way. All those in between

@@ -14,11 +14,12 @@ import (
 // packetClass is the packets that are equal at one end of a link: it cannot tell them apart without their marks.
 type packetClass struct {
 	// epoch is that of the switch that is asked, and peer the other end.
-	epoch       *Epoch
-	peer        string
-	isSent      bool
-	flow        flow.Tuple
-	fingerprint uint32
+	epoch *Epoch
+	peer  string
+	// includesCompact is as in pb.FingerprintQuery.
+	isSent, includesCompact bool
+	flow                    flow.Tuple
+	fingerprint             uint32
 }
 
 // queryKey identifies a query across summaries. Its times are those of records, on the clock of sender, so they do not
@@ -87,7 +88,7 @@ func (s *summarizer) askWith(key queryKey, completeMessage func(*pb.FingerprintQ
 		return nil
 	}
 	if query == nil {
-		message := &pb.FingerprintQuery{Peer: key.peer, Sent: key.isSent, Flow: key.flow.Proto(), Fingerprint: key.fingerprint}
+		message := &pb.FingerprintQuery{Peer: key.peer, Sent: key.isSent, Flow: key.flow.Proto(), Fingerprint: key.fingerprint, IncludesCompact: key.includesCompact}
 		completeMessage(message)
 		message.QueryId = computeQueryID(key, message)
 		if s.log.queries == nil {
@@ -121,7 +122,7 @@ func computeQueryID(key queryKey, message *pb.FingerprintQuery) uint64 {
 	content := []byte(key.peer)
 	for _, value := range []uint64{
 		key.epoch.ID(), uint64(key.flow.Hash()), uint64(key.fingerprint), uint64(message.GetStart()), uint64(message.GetEnd()),
-		uint64(compareFlags(key.isSent, false)), uint64(compareFlags(message.GetListsFingerprints(), false)),
+		uint64(compareFlags(key.isSent, false)), uint64(compareFlags(message.GetListsFingerprints(), false)), uint64(compareFlags(key.includesCompact, false)),
 	} {
 		content = binary.LittleEndian.AppendUint64(content, value)
 	}

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -33,6 +34,7 @@ type linkKey struct {
 
 // compactLeave is a record of a leave with the compact mark.
 type compactLeave struct {
+	key      equalMarksKey
 	epoch    *Epoch
 	time     int64
 	packetID mark.PacketID
@@ -56,9 +58,10 @@ type visitRecord struct {
 
 // joinedVisit is what the arrive of a visit has given it.
 type joinedVisit struct {
-	packetID          mark.PacketID
-	hopIndex          uint32
-	isInterchangeable bool
+	packetID mark.PacketID
+	hopIndex uint32
+	// The two flags are as in storedRecord.
+	isInterchangeable, isUnattributed bool
 	// The sequence number and the time of the arrive.
 	sequence uint32
 	time     int64
@@ -76,10 +79,11 @@ type joinState struct {
 	leaves map[linkKey]*keyLeaves
 	// inboundLeaves has them by the key that a packet has after the next hop, if that translates nothing, without the network.
 	inboundLeaves map[linkKey][]compactLeave
-	// hasEqualMarks is set if a key has several leaves.
-	hasEqualMarks bool
-	// hasCycle is set if some arrivals could not be matched, because records are missing in a loop.
-	hasCycle bool
+	// hasEqualMarks is set if a key has several leaves, and hasSlowJoin if an arrival was not prompt.
+	hasEqualMarks, hasSlowJoin bool
+	// links and unattributed are the results of the latest attributeVisits.
+	links        map[equalMarksKey]*markedLink
+	unattributed map[linkKey]unattributedArrivals
 	// hasStaleHopIndexes is set once the table of events had no space for a corrected hop index.
 	hasStaleHopIndexes bool
 	// isDecided is set once no verdict can rest on further records.
@@ -91,6 +95,9 @@ type joinState struct {
 
 // GetCompactRevision returns a number that rises whenever a status confirms a claim or lets visits be joined.
 func (l *Log) GetCompactRevision() int { return l.join.revision }
+
+// HasCompactRecords reports whether the log has had a leave with the compact mark, or has a visit that joined none.
+func (l *Log) HasCompactRecords() bool { return l.join.leaves != nil || l.join.unjoinedCount > 0 }
 
 // StartAttachment makes the key suffice for a join, so that the visits which could prove nothing are still attached. The log must
 // not be summarized afterwards.
@@ -119,9 +126,9 @@ func (l *Log) addCompactLeave(epoch *Epoch, leave *storedRecord) {
 		known = &keyLeaves{}
 		l.join.leaves[key] = known
 	}
-	added := compactLeave{epoch, leave.time, leave.packetID, hopIndex}
+	added := compactLeave{equalMarksKey{key, l.events[leave.eventIndex].GetPeer()}, epoch, leave.time, leave.packetID, hopIndex}
 	known.list = append(known.list, added)
-	key.senderID, key.network = l.events[leave.eventIndex].GetPeer(), 0
+	key.senderID, key.network = added.key.peer, 0
 	l.join.inboundLeaves[key] = append(l.join.inboundLeaves[key], added)
 	l.join.hasEqualMarks = l.join.hasEqualMarks || len(known.list) > 1
 }
@@ -189,18 +196,26 @@ func (l *Log) joinEpochVisits(epoch *Epoch) {
 	}
 }
 
-// findLeaves returns the leaves that arrive can be of, or nil, and the hops from them to it. If its sender has no record of the packet,
-// as after a restart, they are those of the hop before. That takes a packet which has no equal and kept its bytes.
+// findLeaves returns the leaves that arrive can be of, or nil, and the hops from them to it.
 func (l *Log) findLeaves(arrive *visitRecord) (leaves *keyLeaves, hopCount uint32) {
 	key := l.makeLinkKey(arrive.event.GetPeer(), arrive.flowIndex, arrive.fingerprint)
 	if own := l.join.leaves[key]; own != nil {
 		return own, 1
 	}
-	key.network = 0
-	if inbound := l.join.inboundLeaves[key]; len(inbound) == 1 && l.hasSeveralEpochs(key.senderID) {
+	if inbound := l.findInboundLeaves(key); inbound != nil {
 		return &keyLeaves{list: inbound}, 2
 	}
 	return nil, 0
+}
+
+// findInboundLeaves returns the leave of the hop before the sender of key, which has no record of the packet because it has
+// restarted. That takes a packet which has no equal and kept its bytes. The result is otherwise nil.
+func (l *Log) findInboundLeaves(key linkKey) []compactLeave {
+	key.network = 0
+	if inbound := l.join.inboundLeaves[key]; len(inbound) == 1 && l.hasSeveralEpochs(key.senderID) {
+		return inbound
+	}
+	return nil
 }
 
 func (l *Log) hasSeveralEpochs(switchID string) bool {
@@ -209,7 +224,7 @@ func (l *Log) hasSeveralEpochs(switchID string) bool {
 	return index >= 0 && slices.ContainsFunc(l.epochs[index+1:], isOfSwitch)
 }
 
-// joinArrive joins the visit of arrive to the nearest leave that has its key. If there are several, matchEqualMarks has the last word.
+// joinArrive joins the visit of arrive to the nearest leave that has its key. attributeVisits may correct that.
 func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord) (visit joinedVisit, isJoined bool) {
 	visit = joinedVisit{sequence: arrive.sequence, time: arrive.time}
 	leaves, hopCount := l.findLeaves(arrive)
@@ -219,35 +234,23 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord) (visit joinedVisit, 
 	}
 	earliest, latest := epoch.clock.Earliest(arrive.time)-computeMaxReceiveDelay(arrive.event), epoch.clock.Latest(arrive.time)
 	var minDistance int64
+	var nearest compactLeave
 	for _, leave := range leaves.list {
 		lead, lag := leave.epoch.clock.Latest(leave.time)-earliest, latest-leave.findEarliestTime()
-		isInWindow := leave.epoch.clock.IsKnown() && lead <= maxJoinLead && lag <= maxJoinLag && !l.isAcrossRestart(leave, earliest, latest)
+		isInWindow := leave.epoch.clock.IsKnown() && lead <= maxJoinLead && lag <= maxJoinLag
 		if distance := max(lead, lag); (isInWindow || l.join.isDecided) && (!isJoined || distance < minDistance) {
-			visit.packetID, visit.hopIndex, minDistance, isJoined = leave.packetID, min(leave.hopIndex+hopCount, mark.MaxHopIndex), distance, true
+			nearest, minDistance, isJoined = leave, distance, true
 		}
 	}
 	if isJoined {
+		visit.packetID, visit.hopIndex = nearest.packetID, min(nearest.hopIndex+hopCount, mark.MaxHopIndex)
+		l.join.hasSlowJoin = l.join.hasSlowJoin || !isPrompt(nearest.epoch.findTimeRange(nearest.time), epoch.findTimeRange(arrive.time))
 		if epoch.visits.joined == nil {
 			epoch.visits.joined = map[mark.PacketID]joinedVisit{}
 		}
 		epoch.visits.joined[arrive.packetID], leaves.hasArrival = visit, true
 	}
 	return visit, isJoined
-}
-
-// isAcrossRestart reports whether an agent of the sender of leave provably started between that and an arrival from earliest to
-// latest. It did not know the keys of its predecessor, so the arrival may be of another trace.
-func (l *Log) isAcrossRestart(leave compactLeave, earliest, latest int64) bool {
-	return slices.ContainsFunc(l.epochs, func(epoch *Epoch) bool {
-		if epoch.facts.GetSwitchId() != leave.epoch.facts.GetSwitchId() || !epoch.clock.IsKnown() {
-			return false
-		}
-		startTime := epoch.facts.GetAgentStartTime()
-		if epoch == leave.epoch {
-			return latest < epoch.clock.Earliest(startTime)
-		}
-		return leave.findEarliestTime() < epoch.clock.Earliest(startTime) && epoch.clock.Latest(startTime) < earliest
-	})
 }
 
 // contradicts reports whether watermark covers the time of v and not its records, because a claim has replayed them since.
@@ -266,28 +269,21 @@ func (v *epochVisits) contradicts(watermark *pb.Watermark) bool {
 }
 
 // listUnjoinedArrivals returns the keys of the visits that have joined no leave, or possibly the wrong one.
-func (l *Log) listUnjoinedArrivals() map[linkKey]bool {
-	keys := map[linkKey]bool{}
-	if l.join.hasCycle || l.join.hasStaleHopIndexes {
+func (l *Log) listUnjoinedArrivals() map[linkKey]unattributedArrivals {
+	keys := map[linkKey]unattributedArrivals{}
+	if l.join.hasStaleHopIndexes {
 		for key := range l.join.leaves {
-			keys[key] = true
+			keys[key] = unattributedArrivals{}
 		}
 	}
 	for _, epoch := range l.epochs {
 		for index := range epoch.visits.unjoined {
 			if held := &epoch.visits.unjoined[index]; held.event.GetKind() == pb.EventKind_arrive {
-				keys[l.makeLinkKey(held.event.GetPeer(), held.flowIndex, held.fingerprint)] = true
+				key := l.makeLinkKey(held.event.GetPeer(), held.flowIndex, held.fingerprint)
+				keys[key] = unattributedArrivals{hasWaitedLong: keys[key].hasWaitedLong || computeMaxReceiveDelay(held.event) > maxJoinLead}
 			}
 		}
 	}
+	maps.Copy(keys, l.join.unattributed)
 	return keys
-}
-
-func (v *epochVisits) countUnjoinedArrivals(senderID string) (count int64) {
-	for index := range v.unjoined {
-		if event := v.unjoined[index].event; event.GetKind() == pb.EventKind_arrive && event.GetPeer() == senderID {
-			count++
-		}
-	}
-	return count
 }

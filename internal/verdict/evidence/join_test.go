@@ -1,6 +1,8 @@
 package evidence
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -127,7 +129,7 @@ func TestClaimCoversOnlyWhatItsWatermarkHas(t *testing.T) {
 func TestEqualMarksAreMatchedInOrder(t *testing.T) {
 	makeRecords := func(times ...int64) (records []timedRecord) {
 		for _, estimate := range times {
-			records = append(records, timedRecord{estimate: estimate, uncertainty: 2})
+			records = append(records, timedRecord{timeRange: timeRange{estimate - 1, estimate + 1}, minArrivalTime: estimate - 70})
 		}
 		return records
 	}
@@ -145,9 +147,42 @@ func TestEqualMarksAreMatchedInOrder(t *testing.T) {
 		{"an arrival between two leaves", makeRecords(140), []int{1}, false},
 		{"a duplicate", makeRecords(1, 101, 102, 201, 301), []int{0, 1, 1, 2, 3}, true},
 		{"a duplicate among late arrivals", makeRecords(250, 350, 351, 450, 550), []int{0, 1, 2, 3, 3}, false},
+		{"a duplicate precedes a lost packet", makeRecords(1, 101, 102, 301), []int{0, 1, 1, 3}, true},
+		{"a duplicate precedes a late packet", makeRecords(1, 2, 199, 201, 301), []int{0, 0, 1, 2, 3}, false},
+		{"an arrival precedes every leave", makeRecords(-100, 101), []int{noLeave, 1}, true},
+		{"two arrivals are nearest to one leave", makeRecords(240, 241), []int{2, 3}, false},
 	} {
 		if actual, isCertain := matchInOrder(leaves, testCase.arrivals); !slices.Equal(actual, testCase.expected) || isCertain != testCase.expectedCertain {
 			t.Errorf("%s: indexes = %v and certain = %t, expected %v and %t", testCase.name, actual, isCertain, testCase.expected, testCase.expectedCertain)
+		}
+	}
+}
+
+// A leave without an arrival counts as lost, so no arrival may be wasted on a leave that has one.
+func TestEqualMarksGetAMaximumMatching(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		var leaves, arrivals []timedRecord
+		leaveTime, arrivedCount := int64(0), 0
+		for range 1 + random.IntN(8) {
+			leaveTime += random.Int64N(50)
+			leaves = append(leaves, timedRecord{timeRange: timeRange{leaveTime, leaveTime + 10}, minArrivalTime: leaveTime})
+			copyCount := random.IntN(3)
+			for range copyCount {
+				arrivalTime := leaveTime + random.Int64N(100)
+				arrivals = append(arrivals, timedRecord{timeRange: timeRange{arrivalTime - 10, arrivalTime}})
+			}
+			arrivedCount += min(1, copyCount)
+		}
+		slices.SortFunc(arrivals, func(left, right timedRecord) int { return cmp.Compare(left.end, right.end) })
+		indexes, _ := matchInOrder(leaves, arrivals)
+		for index, arrival := range arrivals {
+			if !arrival.mayFollow(leaves[indexes[index]]) {
+				t.Fatalf("indexes = %v for leaves %v and arrivals %v, expected no arrival before its leave", indexes, leaves, arrivals)
+			}
+		}
+		if matchedCount := len(slices.Compact(slices.Sorted(slices.Values(indexes)))); matchedCount < arrivedCount {
+			t.Fatalf("indexes = %v for leaves %v and arrivals %v, expected at least %d distinct ones", indexes, leaves, arrivals, arrivedCount)
 		}
 	}
 }

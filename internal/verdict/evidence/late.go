@@ -10,12 +10,12 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// ListHeld returns the sequence numbers of all records in the log.
+// ListHeld returns the sequence numbers of the records in the log, without those that the latest summary has left out.
 func (l *Log) ListHeld() []*pb.StoredRecords {
 	var held []*pb.StoredRecords
 	for _, epoch := range l.epochs {
-		if len(epoch.held) > 0 {
-			held = append(held, &pb.StoredRecords{SwitchId: epoch.facts.GetSwitchId(), Epoch: epoch.ID(), Sequences: epoch.held.encode()})
+		if summarized := l.listSummarized(epoch); len(summarized) > 0 {
+			held = append(held, &pb.StoredRecords{SwitchId: epoch.facts.GetSwitchId(), Epoch: epoch.ID(), Sequences: summarized.encode()})
 		}
 	}
 	return held

@@ -38,6 +38,9 @@ func (s *summarizer) checkFingerprints(link *suspectLink, receiver *Epoch) {
 			}
 			continue
 		}
+		if s.awaitLastEqualMark(receiver, mark) {
+			continue
+		}
 		departures := s.getDepartureClass(mark)
 		index, isKnown := firstIndexes[mark.from.fingerprint]
 		if !isKnown {
@@ -68,6 +71,18 @@ func (s *summarizer) checkFingerprints(link *suspectLink, receiver *Epoch) {
 			s.checkDeficit(class, ambiguous)
 		}
 	}
+}
+
+// awaitLastEqualMark reports whether the last mark of the span of mark is not overdue at receiver. Each further equal mark would replace the queries.
+func (s *summarizer) awaitLastEqualMark(receiver *Epoch, mark passage) bool {
+	lastTime := s.findLeaveSpan(mark).lastTime
+	dueTime := s.getClock(mark.from).Latest(lastTime) + s.evidence.GetTransitBound()
+	if lastTime == mark.from.time || receiver.watermarkBounds.start >= dueTime || !s.canAnswer(receiver) {
+		return false
+	}
+	mark.from.raiseMarkCheck(pb.MarkCheck_fingerprint_awaited)
+	receiver.queries.dueTime = max(receiver.queries.dueTime, dueTime)
+	return true
 }
 
 // checkOwnArrival decides mark if it has no equal, and otherwise reports that the deficit of its class must.
@@ -107,20 +122,21 @@ func (s *summarizer) getDepartureClass(mark passage) packetClass {
 
 func (s *summarizer) getArrivalClass(link *suspectLink, receiver *Epoch, mark passage) packetClass {
 	class := s.getDepartureClass(mark)
-	class.epoch, class.peer, class.isSent = receiver, link.senderID, false
+	// A packet may lose its 16-byte mark and get a false compact one, which only another trace claims.
+	class.epoch, class.peer, class.isSent, class.includesCompact = receiver, link.senderID, false, !s.hasCompactMark(mark)
 	return class
 }
 
 // askForArrivals asks how many unmarked packets that equal mark reached receiver from the sender of link, in the time in
-// which mark could have. receiver may be an epoch of any switch. The result is that of ask.
+// which mark, or another of its leaveSpan, could have. receiver may be an epoch of any switch. The result is that of ask.
 func (s *summarizer) askForArrivals(link *suspectLink, receiver *Epoch, mark passage) *fingerprintQuery {
 	return s.askForArrivalsWithin(link, receiver, mark, s.getMaxDelay(), ownArrivalQuery)
 }
 
 func (s *summarizer) askForArrivalsWithin(link *suspectLink, receiver *Epoch, mark passage, delay int64, purpose queryPurpose) *fingerprintQuery {
-	key := queryKey{s.getArrivalClass(link, receiver, mark), s.log.epochs[mark.from.epochIndex], mark.from.time, mark.from.time, purpose}
-	return s.ask(key, func() (start, end int64) {
-		return receiver.clock.FindTimeBefore(s.findVisitStart(mark)), receiver.clock.FindTimeAfter(s.getLeaveTime(mark.from) + delay)
+	sender, equal := s.log.epochs[mark.from.epochIndex], s.findLeaveSpan(mark)
+	return s.ask(queryKey{s.getArrivalClass(link, receiver, mark), sender, equal.firstTime, equal.lastTime, purpose}, func() (start, end int64) {
+		return receiver.clock.FindTimeBefore(equal.startTime), receiver.clock.FindTimeAfter(sender.clock.Latest(equal.lastTime) + delay)
 	})
 }
 
@@ -129,26 +145,26 @@ func (s *summarizer) askForArrivalsWithin(link *suspectLink, receiver *Epoch, ma
 // includes a retransmission.
 func (s *summarizer) checkDeficit(class *equalMarks, ambiguous []passage) {
 	sender, receiver, transitBound := class.departures.epoch, class.arrivals.epoch, s.evidence.GetTransitBound()
-	first, last := ambiguous[0], ambiguous[len(ambiguous)-1]
+	first, last := s.findLeaveSpan(ambiguous[0]), s.findLeaveSpan(ambiguous[len(ambiguous)-1])
 	// A query for each further mark would never be answered while marks go on, so an unanswered interval is kept.
 	lastTimes := s.log.deficitEnds[class.departures]
 	for index := 0; index <= len(lastTimes); index++ {
 		if index == len(lastTimes) {
-			if index > 0 && lastTimes[index-1] >= last.from.time {
+			if index > 0 && lastTimes[index-1] >= last.lastTime {
 				return
 			}
-			lastTimes = s.log.addDeficitEnd(class.departures, last.from.time)
+			lastTimes = s.log.addDeficitEnd(class.departures, last.lastTime)
 		}
 		lastTime := lastTimes[index]
-		if lastTime < first.from.time {
+		if lastTime < first.lastTime {
 			continue
 		}
 		// A departure is dated after its send, so the receiver's interval starts a transit bound earlier than the sender's.
-		sent := s.ask(queryKey{class.departures, sender, first.from.time, lastTime, deficitQuery}, func() (start, end int64) {
-			return first.from.time, lastTime + transitBound
+		sent := s.ask(queryKey{class.departures, sender, first.firstTime, lastTime, deficitQuery}, func() (start, end int64) {
+			return first.firstTime, lastTime + transitBound
 		})
-		received := s.ask(queryKey{class.arrivals, sender, first.from.time, lastTime, deficitQuery}, func() (start, end int64) {
-			startTime := min(s.findVisitStart(first), sender.clock.Earliest(first.from.time)-transitBound)
+		received := s.ask(queryKey{class.arrivals, sender, first.firstTime, lastTime, deficitQuery}, func() (start, end int64) {
+			startTime := min(first.startTime, sender.clock.Earliest(first.firstTime)-transitBound)
 			return receiver.clock.FindTimeBefore(startTime), receiver.clock.FindTimeAfter(sender.clock.Latest(lastTime+transitBound) + s.getMaxDelay())
 		})
 		switch {
@@ -160,7 +176,7 @@ func (s *summarizer) checkDeficit(class *equalMarks, ambiguous []passage) {
 			}
 			return
 		case received.isComplete(received.message.GetStart()):
-			class.chargeDeficit(int64(sent.answer.GetPacketCount())-int64(received.getMaxCount()), first.from.time, lastTime)
+			class.chargeDeficit(int64(sent.answer.GetPacketCount())-int64(received.getMaxCount()), first.firstTime, lastTime)
 		}
 	}
 }
@@ -193,8 +209,9 @@ func (s *summarizer) checkStripping(link *suspectLink, receiver *Epoch, mark pas
 	if arrivals == nil || (arrivals.answer != nil && arrivals.answer.GetPacketCount() == 0) {
 		return false
 	}
-	sender, leaveTime := s.log.epochs[mark.from.epochIndex], mark.from.time
-	sent := s.ask(queryKey{s.getDepartureClass(mark), sender, leaveTime, leaveTime, purpose}, func() (start, end int64) {
+	sender, equal := s.log.epochs[mark.from.epochIndex], s.findLeaveSpan(mark)
+	leaveTime := equal.firstTime
+	sent := s.ask(queryKey{s.getDepartureClass(mark), sender, leaveTime, equal.lastTime, purpose}, func() (start, end int64) {
 		return leaveTime - s.getMaxDelay(), sender.clock.FindTimeAfter(receiver.clock.Latest(arrivals.message.GetEnd()))
 	})
 	switch {

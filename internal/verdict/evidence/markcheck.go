@@ -24,9 +24,6 @@ type suspectLink struct {
 
 func (s *summarizer) checkMarks(links []*suspectLink) {
 	s.counterIDs, s.requestedCounts = map[leaveKey]uint32{}, map[requestedCounterKey][]countPoint{}
-	for _, epoch := range s.log.epochs {
-		epoch.queries.open, epoch.queries.dueTime = nil, fact.DistantPast
-	}
 	for _, link := range links {
 		s.findLastCrossing(link)
 		for _, receiver := range s.log.epochs {
@@ -106,8 +103,10 @@ func (l *suspectLink) extendStripping() {
 func (s *summarizer) getLeaveTime(leave *record) int64 { return s.getClock(leave).Latest(leave.time) }
 
 // getMaxDelay returns the longest time that a link may take to deliver a packet.
-func (s *summarizer) getMaxDelay() int64 {
-	return s.evidence.GetTransitBound() + int64(proof.LateArrivalMargin)
+func (s *summarizer) getMaxDelay() int64 { return computeMaxDelay(s.evidence) }
+
+func computeMaxDelay(evidence *pb.Evidence) int64 {
+	return evidence.GetTransitBound() + int64(proof.LateArrivalMargin)
 }
 
 func (s *summarizer) getDirection(packetID int) pb.Direction {

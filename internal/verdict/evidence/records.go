@@ -18,9 +18,9 @@ type storedRecord struct {
 	packetID                                   mark.PacketID
 	eventIndex, flowIndex, size, counterNumber uint16
 	// visitNumber is 0 unless the packet arrived with the compact mark. isInterchangeable is then set if the record may be that
-	// of an equal packet with another ID, so that its flowCount is no anchor.
-	visitNumber       mark.PacketID
-	isInterchangeable bool
+	// of an equal packet with another ID, so that its flowCount is no anchor. With isUnattributed, summaries leave the record out.
+	visitNumber                       mark.PacketID
+	isInterchangeable, isUnattributed bool
 }
 
 // recordRun is records of one epoch with consecutive sequence numbers. Records stay in the order of arrival, and are
@@ -101,6 +101,9 @@ func (l *Log) sortByPacket() *packetTable {
 	})
 	for _, run := range l.runs {
 		for _, stored := range run.records {
+			if stored.isUnattributed {
+				continue
+			}
 			if stored.isInterchangeable {
 				stored.counterNumber = 0
 			}

@@ -77,7 +77,12 @@ func (s *summarizer) hasCountedNothingUntil(receiver *Epoch, link *suspectLink, 
 		if !value.isOf(link.senderID, false, counterID) {
 			continue
 		}
-		if point := receiver.convertReading(value); point.earliest >= until {
+		point := receiver.convertReading(value)
+		if s.hasCompactMark(mark) {
+			// The trace's own claim has logged those arrivals.
+			point.count -= int64(value.GetCompactCount())
+		}
+		if point.earliest >= until {
 			return point.count == earlierCount || (point.count == 0 && receiver.clock.Latest(value.GetArmedSince()) <= from)
 		} else if point.latest <= from {
 			earlierCount = point.count
@@ -113,22 +118,22 @@ func (s *summarizer) listRequestedCounts(epoch *Epoch, peer string, isSent bool,
 	return points
 }
 
+// convertReading includes the arrivals with the compact mark, which may be false.
 func (e *Epoch) convertReading(value requestedReading) countPoint {
 	point := newCountPoint(e.clock, value.GetReadTime(), value.latestReadTime, int64(value.GetPacketCount()))
+	if !value.GetSent() {
+		point.count += int64(value.GetCompactCount())
+	}
 	point.latest = max(point.latest, value.receiveTime)
 	return point
 }
 
-// listUnmarkedCounts returns the unmarked packets that e had sent to peer at each reading. An agent that does not count
-// marked packets is taken to have sent no others than those at markTimes.
-func (e *Epoch) listUnmarkedCounts(peer string, counterID uint32, markTimes []int64) (points []countPoint) {
+// listUnmarkedCounts returns the packets that e had sent to peer without the 16-byte mark at each reading.
+func (e *Epoch) listUnmarkedCounts(peer string, counterID uint32) (points []countPoint) {
 	for _, value := range e.requestedReadings {
 		if value.isOf(peer, true, counterID) {
-			point := newCountPoint(e.clock, value.GetReadTime(), value.latestReadTime, int64(value.GetPacketCount()-value.GetMarkedCount()))
-			if value.MarkedCount == nil {
-				point.count -= int64(countUntil(markTimes, point.latest))
-			}
-			points = append(points, point)
+			count := int64(value.GetPacketCount() - value.GetMarkedCount() + value.GetCompactCount())
+			points = append(points, newCountPoint(e.clock, value.GetReadTime(), value.latestReadTime, count))
 		}
 	}
 	return points

@@ -42,7 +42,7 @@ type summarizer struct {
 // be set. The result shares messages with the log, so it must be cloned before the log changes. It returns
 // a Prover for evidence.
 func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
-	l.matchEqualMarks()
+	l.attributeVisits(computeMaxDelay(evidence))
 	table := l.sortByPacket()
 	defer packetTables.Put(table)
 	return l.summarizeTable(table, evidence)
@@ -64,6 +64,9 @@ func (l *Log) summarizeTable(table *packetTable, evidence *pb.Evidence) *proof.P
 	s.findOtherPorts()
 	s.findCopies()
 	s.findSlowLinks()
+	for _, epoch := range l.epochs {
+		epoch.queries.open, epoch.queries.dueTime = nil, fact.DistantPast
+	}
 	links := s.findSuspectLinks(s.withholdUnclaimed(s.collectPassages()))
 	s.checkMarks(links)
 	s.findMarkedLoss(links)
@@ -165,7 +168,7 @@ func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
 	epochs := sealed.Epochs
 	sealed.Epochs = nil
 	for index, facts := range epochs {
-		facts.Sequences = l.epochs[index].held.encode()
+		facts.Sequences = l.listSummarized(l.epochs[index]).encode()
 		if len(facts.Sequences) == 0 &&
 			!slices.ContainsFunc(sealed.GetHops(), func(hop *pb.HopEvidence) bool { return hop.GetSwitchId() == facts.GetSwitchId() }) {
 			continue

@@ -137,7 +137,7 @@ func (s *summarizer) compareLinkCounters(link countedSection) {
 	}
 	var enteredCount, lostCount, missingCount int64
 	for _, counterID := range link.counterIDs {
-		sent := slices.DeleteFunc(sender.listUnmarkedCounts(receiverID, counterID, nil), func(point countPoint) bool { return s.isAfterMarking(point, link.anchor) })
+		sent := slices.DeleteFunc(sender.listUnmarkedCounts(receiverID, counterID), func(point countPoint) bool { return s.isAfterMarking(point, link.anchor) })
 		received := s.listRequestedCounts(receiver, senderID, false, counterID)
 		if len(sent) == 0 || len(received) == 0 {
 			continue
@@ -162,13 +162,11 @@ func (s *summarizer) compareLinkCounters(link countedSection) {
 		return
 	}
 	balance := s.openBalance(link.anchor, pb.CountScope_link_scope)
-	// A packet with a false compact mark is unmarked for the sender, and marked for a receiver that claims it.
-	falseMarkBound := receiver.visits.countUnjoinedArrivals(senderID)
-	if min(lostCount, missingCount)-falseMarkBound < fact.MinCountedLoss || s.hasStandby(receiverID) {
+	if min(lostCount, missingCount) < fact.MinCountedLoss || s.hasStandby(receiverID) {
 		balance.UnaccountedCount, balance.IsPartial = max(balance.GetUnaccountedCount(), uint64(max(lostCount, missingCount))), true
 		return
 	}
-	raiseBalance(balance, enteredCount, lostCount-falseMarkBound)
+	raiseBalance(balance, enteredCount, lostCount)
 }
 
 // measureDistance returns the longest time that can lie between the two readings.

@@ -120,6 +120,9 @@ var markCheckWording = map[pb.MarkCheck]string{
 	pb.MarkCheck_claim_awaited:           "nothing yet: the receiver has not reported on the flow's compact marks",
 	pb.MarkCheck_compact_mark_unread:     "nothing: the receiver does not read the compact mark",
 	pb.MarkCheck_claim_incomplete:        "nothing: the receiver's records of compact marks do not cover them",
+	pb.MarkCheck_sender_awaited:          "nothing yet: an equal packet arrived, and the sender has not reported whether it sent another",
+	pb.MarkCheck_arrival_unattributed:    "nothing: an equal packet arrived, and may be another one",
+	pb.MarkCheck_arrival_stalled:         "nothing: an equal packet waited in the receiver for so long that it may be another one",
 	pb.MarkCheck_marks_stripped:          "packets arrive without their marks",
 	pb.MarkCheck_only_marked_lost:        "only marked packets are lost",
 }

@@ -18,7 +18,7 @@ var (
 	// lostOnLink: the hop sent the packets, and the receiver never saw them.
 	lostOnLink = []premise[packetQuestion]{
 		sentWithMark, hopArmed, arrivalLogged, clockRelated,
-		receiverArmed, probesAccepted, flowClaimed, receiverRecordsComplete, marksIntact, linkNotSlow,
+		receiverArmed, probesAccepted, flowClaimed, arrivalsAttributed, receiverRecordsComplete, marksIntact, linkNotSlow,
 		marginPassed, notLostForMark, notStripped, otherReceiversComplete, notCongestedByProbes,
 	}
 

@@ -110,6 +110,8 @@ func TestPremisesOfALossOnALink(t *testing.T) {
 		{"the receiver's claim is unconfirmed", setMarkCheck(pb.MarkCheck_claim_awaited), "FlowClaimed", fact.Pending},
 		{"the receiver's claim began too late", setMarkCheck(pb.MarkCheck_claim_incomplete), "FlowClaimed", fact.Fails},
 		{"the receiver does not read the compact mark", setMarkCheck(pb.MarkCheck_compact_mark_unread), "FlowClaimed", fact.Fails},
+		{"an equal arrival waits for the sender's records", setMarkCheck(pb.MarkCheck_sender_awaited), "ArrivalsAttributed", fact.Pending},
+		{"an equal arrival may be another packet", setMarkCheck(pb.MarkCheck_arrival_unattributed), "ArrivalsAttributed", fact.Fails},
 		{"the watermark is within the transit bound", func(f *fixture) { f.b.Watermark.Time = 11*second - 1 }, "ReceiverRecordsComplete", fact.Pending},
 		{"the receiver has a gap", func(f *fixture) { f.b.Gaps = makeGap(false) }, "ReceiverRecordsComplete", fact.Fails},
 		{"its gap hides no arrival", func(f *fixture) { f.b.Gaps = makeGap(true) }, "", fact.Holds},

@@ -1,12 +1,16 @@
 package proof
 
 import (
+	"cmp"
+
 	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // UnreadCompactMarkDetail is the detail of packets that were sent with the compact mark to a switch which ignores it.
 const UnreadCompactMarkDetail = "its agent does not read the compact mark"
+
+const stalledArrivalDetail = "packets with the compact mark waited in it for so long that they may be of another trace"
 
 // A receiver logs a packet with the compact mark only if the trace's claim covers it.
 var flowClaimed = premise[packetQuestion]{"FlowClaimed", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
@@ -21,4 +25,24 @@ var flowClaimed = premise[packetQuestion]{"FlowClaimed", pb.InconclusiveReason_r
 		return q.receiver.Await(q.getArrival().End.Latest())
 	}
 	return q.receiver.Fail(q.FindOutage(fact.Always))
+}}
+
+// An equal packet that arrived with the compact mark, and was attributed to no leave, may be one of these.
+var arrivalsAttributed = premise[packetQuestion]{"ArrivalsAttributed", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
+	switch check := q.last.GetMarkCheck(); {
+	case check == pb.MarkCheck_arrival_stalled:
+		return q.receiver.Fail(q.getLinkFact(fact.Stalled, q.receiver, q.receiver))
+	case check != pb.MarkCheck_sender_awaited && check != pb.MarkCheck_arrival_unattributed:
+		return fact.Result{}
+	case q.epoch.HasEnded():
+		return q.ExplainEnd(q.epoch)
+	case check == pb.MarkCheck_sender_awaited:
+		return q.epoch.Hop.Await(fact.DistantFuture)
+	}
+	cause := cmp.Or(q.epoch.Hop.FindCause(fact.Always, fact.Restarted, fact.Overflowed),
+		q.receiver.FindCause(fact.Always, fact.Stalled, fact.Overflowed, fact.Restarted), q.FindOutage(fact.Always))
+	if cause != nil && cause.SwitchID == q.epoch.GetSwitchId() {
+		return q.epoch.Hop.Fail(cause)
+	}
+	return q.receiver.Fail(cause)
 }}

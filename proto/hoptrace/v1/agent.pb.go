@@ -724,8 +724,10 @@ type FingerprintQuery struct {
 	ListsFingerprints bool `protobuf:"varint,250,opt,name=lists_fingerprints,json=listsFingerprints,proto3" json:"lists_fingerprints,omitempty"`
 	// Replaces fingerprint, and asks for FingerprintAnswer.matched_count. A query with more than 32,768 is invalid.
 	MatchedFingerprints []uint32 `protobuf:"fixed32,251,rep,packed,name=matched_fingerprints,json=matchedFingerprints,proto3" json:"matched_fingerprints,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Also counts the arrivals with the compact mark, which may be false.
+	IncludesCompact bool `protobuf:"varint,310,opt,name=includes_compact,json=includesCompact,proto3" json:"includes_compact,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FingerprintQuery) Reset() {
@@ -819,6 +821,13 @@ func (x *FingerprintQuery) GetMatchedFingerprints() []uint32 {
 		return x.MatchedFingerprints
 	}
 	return nil
+}
+
+func (x *FingerprintQuery) GetIncludesCompact() bool {
+	if x != nil {
+		return x.IncludesCompact
+	}
+	return false
 }
 
 // Claim makes a trace log the packets of a flow that arrive with the compact mark, which names no trace. An agent with
@@ -2072,7 +2081,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x05flows\x18\x03 \x03(\v2\x18.hoptrace.v1.NetworkFlowR\x05flows\x12\x1d\n" +
 	"\n" +
 	"counter_id\x18\x04 \x01(\aR\tcounterId\x121\n" +
-	"\x06filter\x18\x05 \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\"\xb1\x02\n" +
+	"\x06filter\x18\x05 \x01(\v2\x19.hoptrace.v1.PacketFilterR\x06filter\"\xdd\x02\n" +
 	"\x10FingerprintQuery\x12\x19\n" +
 	"\bquery_id\x18\x01 \x01(\x06R\aqueryId\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x12\x12\n" +
@@ -2082,7 +2091,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x05start\x18\x06 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\a \x01(\x03R\x03end\x12.\n" +
 	"\x12lists_fingerprints\x18\xfa\x01 \x01(\bR\x11listsFingerprints\x122\n" +
-	"\x14matched_fingerprints\x18\xfb\x01 \x03(\aR\x13matchedFingerprints\"\xb4\x01\n" +
+	"\x14matched_fingerprints\x18\xfb\x01 \x03(\aR\x13matchedFingerprints\x12*\n" +
+	"\x10includes_compact\x18\xb6\x02 \x01(\bR\x0fincludesCompact\"\xb4\x01\n" +
 	"\x05Claim\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x12,\n" +

@@ -107,8 +107,14 @@ const (
 	MarkCheck_claim_awaited MarkCheck = 130
 	// The receiver does not read the compact mark.
 	MarkCheck_compact_mark_unread MarkCheck = 131
-	// The receiver no longer held the visits of that time when it was asked, or it logged an equal packet at another time.
+	// The receiver no longer held the visits of that time when it was asked.
 	MarkCheck_claim_incomplete MarkCheck = 132
+	// An equal packet arrived, but not promptly, and the sender has not yet reported whether it sent another.
+	MarkCheck_sender_awaited MarkCheck = 133
+	// An equal packet arrived, and may be another one.
+	MarkCheck_arrival_unattributed MarkCheck = 134
+	// The same, because it waited in the receiver for so long that it may be of another trace.
+	MarkCheck_arrival_stalled MarkCheck = 135
 )
 
 // Enum value maps for MarkCheck.
@@ -127,6 +133,9 @@ var (
 		130: "claim_awaited",
 		131: "compact_mark_unread",
 		132: "claim_incomplete",
+		133: "sender_awaited",
+		134: "arrival_unattributed",
+		135: "arrival_stalled",
 	}
 	MarkCheck_value = map[string]int32{
 		"marks_unchecked":         0,
@@ -142,6 +151,9 @@ var (
 		"claim_awaited":           130,
 		"compact_mark_unread":     131,
 		"claim_incomplete":        132,
+		"sender_awaited":          133,
+		"arrival_unattributed":    134,
+		"arrival_stalled":         135,
 	}
 )
 
@@ -2536,7 +2548,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"path_scope\x10\x03\x12\x0e\n" +
 	"\n" +
-	"span_scope\x10\x04*\xb9\x02\n" +
+	"span_scope\x10\x04*\xff\x02\n" +
 	"\tMarkCheck\x12\x13\n" +
 	"\x0fmarks_unchecked\x10\x00\x12\x12\n" +
 	"\x0ecounts_balance\x10\x01\x12\x13\n" +
@@ -2550,7 +2562,10 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x13fingerprint_awaited\x10\b\x12\x12\n" +
 	"\rclaim_awaited\x10\x82\x01\x12\x18\n" +
 	"\x13compact_mark_unread\x10\x83\x01\x12\x15\n" +
-	"\x10claim_incomplete\x10\x84\x01*\xee\x01\n" +
+	"\x10claim_incomplete\x10\x84\x01\x12\x13\n" +
+	"\x0esender_awaited\x10\x85\x01\x12\x19\n" +
+	"\x14arrival_unattributed\x10\x86\x01\x12\x14\n" +
+	"\x0farrival_stalled\x10\x87\x01*\xee\x01\n" +
 	"\bEndCause\x12\x19\n" +
 	"\x15end_cause_unspecified\x10\x00\x12\x13\n" +
 	"\x0fsample_complete\x10\x01\x12\x0e\n" +

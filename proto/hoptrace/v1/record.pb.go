@@ -2218,7 +2218,10 @@ type CounterReading struct {
 	// The counter has a filter, and applies it.
 	IsFiltered bool `protobuf:"varint,7,opt,name=is_filtered,json=isFiltered,proto3" json:"is_filtered,omitempty"`
 	// On a sent counter: those of packet_count that had the mark of any trace. A receive counter leaves such packets out.
-	MarkedCount   *uint64 `protobuf:"varint,8,opt,name=marked_count,json=markedCount,proto3,oneof" json:"marked_count,omitempty"`
+	MarkedCount *uint64 `protobuf:"varint,8,opt,name=marked_count,json=markedCount,proto3,oneof" json:"marked_count,omitempty"`
+	// On a sent counter: those of marked_count that had the compact mark. On a receive counter: the arrivals with the compact mark that
+	// packet_count leaves out, which are those that a trace had claimed. That mark may be false.
+	CompactCount  uint64 `protobuf:"varint,310,opt,name=compact_count,json=compactCount,proto3" json:"compact_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2305,6 +2308,13 @@ func (x *CounterReading) GetIsFiltered() bool {
 func (x *CounterReading) GetMarkedCount() uint64 {
 	if x != nil && x.MarkedCount != nil {
 		return *x.MarkedCount
+	}
+	return 0
+}
+
+func (x *CounterReading) GetCompactCount() uint64 {
+	if x != nil {
+		return x.CompactCount
 	}
 	return 0
 }
@@ -2597,7 +2607,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\tflow_hash\x18\x01 \x01(\aR\bflowHash\x12\x1d\n" +
 	"\n" +
 	"first_time\x18\x02 \x01(\x03R\tfirstTime\x12\x1b\n" +
-	"\tlast_time\x18\x03 \x01(\x03R\blastTime\"\x92\x02\n" +
+	"\tlast_time\x18\x03 \x01(\x03R\blastTime\"\xb8\x02\n" +
 	"\x0eCounterReading\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\bR\x04sent\x12\x1f\n" +
@@ -2609,7 +2619,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"counter_id\x18\x06 \x01(\aR\tcounterId\x12\x1f\n" +
 	"\vis_filtered\x18\a \x01(\bR\n" +
 	"isFiltered\x12&\n" +
-	"\fmarked_count\x18\b \x01(\x04H\x00R\vmarkedCount\x88\x01\x01B\x0f\n" +
+	"\fmarked_count\x18\b \x01(\x04H\x00R\vmarkedCount\x88\x01\x01\x12$\n" +
+	"\rcompact_count\x18\xb6\x02 \x01(\x04R\fcompactCountB\x0f\n" +
 	"\r_marked_count\"3\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
