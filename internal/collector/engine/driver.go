@@ -29,9 +29,12 @@ type driver struct {
 	// events and progressHandlers wait for advance, whose actions wait for performActions.
 	events           []timedEvent
 	progressHandlers []func(*pb.Progress)
-	// batchBytes is the size of the encoded batches in events.
-	batchBytes int
-	actions    tracer.Actions
+	// batchBytes is the size of the encoded batches in events, without the deferredBytes of those that have not woken the driver.
+	batchBytes, deferredBytes int
+	// awaitedBatchCount and deferralEnd are those of the latest actions. The count falls with each batch.
+	awaitedBatchCount int
+	deferralEnd       time.Duration
+	actions           tracer.Actions
 	// panicText is set from a panic in advance until the driver is stopped in the same iteration.
 	panicText string
 	// pending is the tracer's write, until its result is passed to the tracer.
@@ -82,7 +85,11 @@ func startDriver(e *Engine, trace *assignedTrace) *driver {
 	return d
 }
 
-func (d *driver) wake() { d.engine.loop.getDriverWork(d).changed.add(d) }
+func (d *driver) wake() {
+	d.addBatchBytes(d.deferredBytes)
+	d.deferredBytes, d.awaitedBatchCount = 0, 0
+	d.engine.loop.getDriverWork(d).changed.add(d)
+}
 
 func (d *driver) queueEvent(queued event) {
 	if d.tracer != nil {
@@ -120,7 +127,7 @@ func (d *driver) performActions() {
 		return
 	}
 	e, actions := d.engine, d.actions
-	d.actions = tracer.Actions{}
+	d.actions, d.awaitedBatchCount, d.deferralEnd = tracer.Actions{}, actions.AwaitedBatchCount, actions.DeferralEnd
 	d.addBatchBytes(-d.batchBytes)
 	for _, request := range actions.Requests {
 		l := e.openLink(request.SwitchID)
@@ -166,6 +173,7 @@ func (d *driver) stop() {
 	d.timer.stop()
 	d.updateReservation(tracer.MarkDemand{})
 	d.addBatchBytes(-d.batchBytes)
+	d.deferredBytes = 0
 	d.setRunning(false)
 	d.engine.driverCount--
 	d.engine.admission.setDemand(d, tracer.Demand{})
@@ -211,8 +219,8 @@ func (d *driver) handleStatus(switchID string, status *pb.HopStatus) {
 
 // handleBatch takes ownership of encoded, which is a pb.RecordBatch.
 func (d *driver) handleBatch(switchID string, encoded []byte) {
-	d.addBatchBytes(len(encoded))
-	d.queueEvent(func(now time.Duration) {
+	receiveTime := d.engine.config.Now()
+	d.events = append(d.events, timedEvent{time: receiveTime, handle: func(now time.Duration) {
 		decoder := batchDecoderPool.Get().(*batchDecoder)
 		defer batchDecoderPool.Put(decoder)
 		batch, err := decoder.decode(encoded)
@@ -222,7 +230,13 @@ func (d *driver) handleBatch(switchID string, encoded []byte) {
 			err = d.tracer.HandleBatch(now, switchID, batch)
 		}
 		d.logRefusal(switchID, err)
-	})
+	}})
+	d.deferredBytes += len(encoded)
+	if d.awaitedBatchCount--; d.awaitedBatchCount > 0 && receiveTime < d.deferralEnd {
+		d.engine.loop.setTimer(d.timer, min(d.timer.dueTime, d.deferralEnd))
+	} else {
+		d.wake()
+	}
 }
 
 func (d *driver) addBatchBytes(byteCount int) {

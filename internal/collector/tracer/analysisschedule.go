@@ -120,6 +120,17 @@ func (a *evidenceAnalyzer) computeAwaitTimeout() time.Duration {
 	return startTime + timing.awaitedAnalysisInterval
 }
 
+// countAwaitedBatches returns how many switches owe a watermark, and until when no analysis runs without all of them. An
+// Advance after each would only bring the trace into the cache once more.
+func (a *evidenceAnalyzer) countAwaitedBatches() (count int, endTime time.Duration) {
+	for _, s := range a.sessions {
+		if s.isAwaited() && s.isOnPath && (s.fetches.oldestTime != unset || s.epoch.Watermark() == nil) {
+			count++
+		}
+	}
+	return count, max(a.analysis.time, a.loss.roundTime, a.termination.closeTime) + timing.awaitedAnalysisInterval
+}
+
 // isAwaited reports whether s is armed and owes a report that it can already have made.
 func (s *session) isAwaited() bool { return s.requests.isAwaited && s.state == pb.ArmState_armed }
 

@@ -121,7 +121,7 @@ func (f *nicFollower) lookForNIC() {
 		case f.mayBeEvacuated(o):
 			o.isStopping, isLooking = f.isSuperseded(o), true
 		case o.isOpen():
-			isIdle := f.now >= max(o.matchTime, f.nextLookupTime)+idleLookupInterval && !f.isKnownBusy(o)
+			isIdle := f.now >= max(o.matchTime, f.nextLookupTime)+idleLookupInterval && !f.isKnownBusy(o, f.now)
 			isLooking = isLooking || isIdle
 			if o.isMisplaced {
 				o.session.pollStatus(minStaleDuration)
@@ -148,17 +148,17 @@ func (f *nicFollower) computeLookupInterval() time.Duration {
 	return max(interval, timing.lookupInterval)
 }
 
-// isKnownBusy reports whether the flow of o can be presumed to go on without a status: it has used the rate limit so far, its
+// isKnownBusy reports whether the flow of o can be presumed to go on until endTime without a status: it has used the rate limit so far, its
 // packets are delivered, and no last hop has reported a gap in them. That report can be lost, so the presumption ends in time to
 // follow the NIC within the window.
-func (f *nicFollower) isKnownBusy(o *origin) bool {
+func (f *nicFollower) isKnownBusy(o *origin, endTime time.Duration) bool {
 	isSampleUniform := !f.plan.GetWaitsForLoss() && !f.plan.GetProbe() && f.isSoleOrigin(o) && f.isSteady(o)
 	mayHaveGap := !f.loss.hasDelivery || f.hasSession(func(s *session) bool {
 		return s.deliveryGapCount > 0 || (s.hasDelivered && s.state != pb.ArmState_armed)
 	})
 	grantEndTime := o.session.statusTime + computeDuration(float64(f.countUnused(o)), f.estimateRate(o))
 	windowEndTime := o.session.statusTime + f.plan.GetWindow().AsDuration() - o.getWindowUsed()
-	return isSampleUniform && !mayHaveGap && !o.isMisplaced && f.now < min(grantEndTime+timing.unsettledPollInterval, windowEndTime-2*idleLookupInterval)
+	return isSampleUniform && !mayHaveGap && !o.isMisplaced && endTime < min(grantEndTime+timing.unsettledPollInterval, windowEndTime-2*idleLookupInterval)
 }
 
 // isLookingForNIC reports whether the latest origin of a selector at a planned NIC awaits that NIC.

@@ -4,8 +4,9 @@ import "time"
 
 // timing holds every duration of the tracer. None can produce a named hop: they decide when to ask, and when to stop waiting.
 var timing = struct {
-	// Advance runs at least every tick, so a timeout that needs no precision sets no wake time.
-	tick time.Duration
+	// Advance runs at least every tick, so a timeout that needs no precision sets no wake time. A quiet trace has none, and
+	// runs every quietTick.
+	tick, quietTick time.Duration
 
 	// Requests. An unanswered one is repeated after retryDelay, or after reconnectDelay if the connection broke. The
 	// delay doubles up to maxRetryDelay, and that of a fetch up to maxFetchRetryDelay.
@@ -101,7 +102,7 @@ var timing = struct {
 	// longer waits for something else, such as a dead hop, and must not keep the others from draining.
 	drainTimeout time.Duration
 }{
-	tick: time.Second,
+	tick: time.Second, quietTick: 5 * time.Second,
 
 	retryDelay: 500 * time.Millisecond, reconnectDelay: 50 * time.Millisecond, maxRetryDelay: 2 * time.Second,
 	fetchRetryDelay: time.Second, maxFetchRetryDelay: 4 * time.Second,

@@ -67,6 +67,9 @@ type Actions struct {
 	OwnerLookups []*pb.PortAddress
 	// WakeTime is when to call Advance if no event comes first.
 	WakeTime time.Duration
+	// Until DeferralEnd, the caller may hold batches back until it has AwaitedBatchCount of them, or another event.
+	AwaitedBatchCount int
+	DeferralEnd       time.Duration
 	// Done is set when the trace is no longer active. The Tracer must not be used afterwards.
 	Done bool
 }
@@ -244,7 +247,7 @@ func (t *Tracer) HandleConnectionFailure(now time.Duration, switchID string, cau
 // Advance acts on all events so far and on the passing of time.
 func (t *Tracer) Advance(now time.Duration) Actions {
 	t.setTime(now)
-	t.actions = Actions{WakeTime: t.now + timing.tick}
+	t.actions = Actions{WakeTime: t.now + timing.quietTick}
 	if t.phase == finished {
 		t.releaseHops()
 		t.actions.Done = true
@@ -269,7 +272,21 @@ func (t *Tracer) Advance(now time.Duration) Actions {
 	for _, s := range t.sessions {
 		t.sendRequests(s)
 	}
+	if !t.isQuiet() {
+		t.wakeAt(t.now + timing.tick)
+	}
+	t.actions.AwaitedBatchCount, t.actions.DeferralEnd = t.analyzer.countAwaitedBatches()
 	return t.actions
+}
+
+// isQuiet reports whether a healthy flow is being marked at the rate limit, and no timeout without a wake time is running.
+func (t *Tracer) isQuiet() bool {
+	return t.phase == marking && t.analyzer.looksHealthy() && len(t.origins) == 1 && !t.plan.GetTraceReplies() && !t.compact.isUsed &&
+		!t.isWriting() && t.now >= t.watchedUntil && t.now+timing.quietTick < t.deadline-2*timing.proofTime &&
+		t.origins[0].isOpen() && t.nics.isKnownBusy(t.origins[0], t.now+timing.quietTick) &&
+		!t.hasSession(func(s *session) bool {
+			return s.state != pb.ArmState_armed || s.unansweredSince != unset || len(s.counters) > 0
+		})
 }
 
 // drive takes the trace toward its verdict.
