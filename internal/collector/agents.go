@@ -37,7 +37,7 @@ func (c *Collector) startDial(switchID, address string) {
 		var dialled *connection
 		err := c.checkCertificate()
 		if err == nil {
-			dialled, err = dialConnection(ctx, c.config.Dialer, address, c.config.Credentials.ResumingAgentClientConfig(switchID))
+			dialled, err = dialConnection(ctx, *c.config.Dialer, address, c.config.Credentials.ResumingAgentClientConfig(switchID))
 		}
 		c.loop.post(func() {
 			if err != nil {
@@ -51,7 +51,7 @@ func (c *Collector) startDial(switchID, address string) {
 
 func (c *Collector) adoptConnection(switchID string, dialled *connection) {
 	adopted := &agentConnection{connection: dialled, poller: c.poller}
-	adopted.stopMonitoring = c.config.Credentials.AfterRevocation(dialled.secured.ConnectionState().PeerCertificates[0], func() {
+	adopted.stopMonitoring = c.config.Credentials.AfterRevocation(dialled.certificates[0], func() {
 		c.loop.post(func() { c.engine.FailConnection(switchID, adopted, errRevokedAgent) })
 	})
 	c.engine.HandleDial(switchID, adopted, nil)

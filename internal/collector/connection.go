@@ -3,6 +3,7 @@ package collector
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"net"
@@ -55,7 +56,11 @@ func (s *socket) Write(data []byte) (int, error) {
 	if !s.isDetached {
 		return s.Conn.Write(data)
 	}
-	s.output = append(s.output, data...)
+	count := 0
+	if len(s.output) == 0 {
+		count, _ = s.transfer(unix.SYS_WRITE, data) // Flush repeats the write, and reports its error.
+	}
+	s.output = append(s.output, data[count:]...)
 	return len(data), nil
 }
 
@@ -74,12 +79,20 @@ type connection struct {
 	secured *tls.Conn
 	// incomplete is the start of a message.
 	incomplete []byte
+	// certificates are those that secured holds of the agent, until its first message.
+	certificates []*x509.Certificate
 }
 
+// releasedCertificate replaces the parsed certificates of a connection, which would be a third of its memory and most of its
+// objects. crypto/tls reads them only for a session ticket, and a session with this one is not resumed.
+var releasedCertificate = new(x509.Certificate)
+
 // dialConnection blocks until the handshake is complete or ctx ends. The host has engine.DialTimeout to accept the connection.
-func dialConnection(ctx context.Context, dialer *net.Dialer, address string, config *tls.Config) (*connection, error) {
+func dialConnection(ctx context.Context, dialer net.Dialer, address string, config *tls.Config) (*connection, error) {
 	connectContext, cancel := context.WithTimeout(ctx, engine.DialTimeout)
 	defer cancel()
+	// Heartbeats and probes take the place of TCP's keep-alive, which costs four system calls.
+	dialer.KeepAlive = -1
 	blocking, err := dialer.DialContext(connectContext, "tcp", address)
 	if err != nil {
 		return nil, err
@@ -101,7 +114,7 @@ func dialConnection(ctx context.Context, dialer *net.Dialer, address string, con
 	if err = errors.Join(err, os.NewSyscallError("fcntl", duplicateErr)); err != nil {
 		return nil, err
 	}
-	c.socket.isDetached = true
+	c.socket.isDetached, c.certificates = true, c.secured.ConnectionState().PeerCertificates
 	return c, nil
 }
 
@@ -130,6 +143,9 @@ func (c *connection) Receive() (input engine.Input, err error) {
 		if input.Messages, decodeErr = c.decodeMessages(input.Messages, buffers.plaintext[:count]); decodeErr != nil {
 			return input, decodeErr
 		}
+	}
+	for ; len(input.Messages) > 0 && len(c.certificates) > 0; c.certificates = c.certificates[1:] {
+		c.certificates[0] = releasedCertificate
 	}
 	if errors.Is(err, unix.EAGAIN) {
 		return input, nil
@@ -163,7 +179,7 @@ func (c *connection) decodeMessages(messages []engine.Reports, plaintext []byte)
 	return messages, nil
 }
 
-// Send adds message to the output, which Flush writes.
+// Send writes message, and leaves to Flush what the kernel does not take.
 func (c *connection) Send(message *pb.CollectorMessage) error {
 	frame, err := wire.EncodeFrame(message)
 	if err == nil {

@@ -28,7 +28,10 @@ func check(t *testing.T, err error) {
 }
 
 // connectAgent returns both ends of a connection over loopback.
-func connectAgent(t *testing.T) (*connection, *wire.Conn) {
+func connectAgent(t *testing.T) (*connection, *wire.Conn) { return listenAgent(t)() }
+
+// listenAgent returns a function that is like connectAgent, and always connects the same two nodes.
+func listenAgent(t *testing.T) func() (*connection, *wire.Conn) {
 	authority, err := pki.NewAuthority(time.Hour)
 	check(t, err)
 	issueCredentials := func(role pki.Role) *pki.Credentials {
@@ -38,22 +41,25 @@ func connectAgent(t *testing.T) (*connection, *wire.Conn) {
 	}
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", issueCredentials(pki.RoleAgent).AgentServerConfig())
 	check(t, err)
-	defer listener.Close()
-	var agentEnd net.Conn
-	handshakeResult := make(chan error, 1)
-	go func() {
-		var err error
-		if agentEnd, err = listener.Accept(); err == nil {
-			err = agentEnd.(*tls.Conn).Handshake()
-		}
-		handshakeResult <- err
-	}()
-	dialled, err := dialConnection(t.Context(), &net.Dialer{}, listener.Addr().String(), issueCredentials(pki.RoleCollector).AgentClientConfig("node"))
-	check(t, err)
-	t.Cleanup(dialled.Close)
-	check(t, <-handshakeResult)
-	t.Cleanup(func() { _ = agentEnd.Close() })
-	return dialled, wire.NewConn(agentEnd)
+	t.Cleanup(func() { _ = listener.Close() })
+	credentials := issueCredentials(pki.RoleCollector)
+	return func() (*connection, *wire.Conn) {
+		var agentEnd net.Conn
+		handshakeResult := make(chan error, 1)
+		go func() {
+			var err error
+			if agentEnd, err = listener.Accept(); err == nil {
+				err = agentEnd.(*tls.Conn).Handshake()
+			}
+			handshakeResult <- err
+		}()
+		dialled, err := dialConnection(t.Context(), net.Dialer{}, listener.Addr().String(), credentials.ResumingAgentClientConfig("node"))
+		check(t, err)
+		t.Cleanup(dialled.Close)
+		check(t, <-handshakeResult)
+		t.Cleanup(func() { _ = agentEnd.Close() })
+		return dialled, wire.NewConn(agentEnd)
+	}
 }
 
 func receiveUntilError(dialled *connection) (all []engine.Reports, err error) {
@@ -143,4 +149,17 @@ func FuzzDecodeMessages(f *testing.F) {
 			t.Errorf("%d messages and error %v with a split at %d, expected %d and %v", len(actual), err, splitIndex, len(expected), expectedErr)
 		}
 	})
+}
+
+func TestConnectionReleasesTheCertificateAndKeepsTheSession(t *testing.T) {
+	connect := listenAgent(t)
+	for index := range 3 {
+		dialled, agentEnd := connect()
+		check(t, errors.Join(agentEnd.Send(&pb.AgentMessage{}), agentEnd.Close()))
+		messages, _ := receiveUntilError(dialled)
+		state := dialled.secured.ConnectionState()
+		if isReleased := state.PeerCertificates[0] == releasedCertificate; len(messages) != 1 || !isReleased || state.DidResume != (index > 0) {
+			t.Errorf("connection %d: %d messages, released = %t, resumed = %t, expected 1, true and %t", index, len(messages), isReleased, state.DidResume, index > 0)
+		}
+	}
 }

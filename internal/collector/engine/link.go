@@ -278,7 +278,9 @@ func (l *link) sendRequests() {
 	for l.failure == nil && l.queue.Len() > 0 && !l.connection.HasOutput() && !isCoalescing {
 		message := l.mergeRequests()
 		message.ConnectionAge = new(int64(now - l.dialTime))
-		l.requestHeartbeats(message)
+		if !l.hasHeartbeats || len(message.GetReleases()) > 0 {
+			l.requestHeartbeats(message)
+		}
 		if l.writeDeadline = now + writeTimeout; len(message.GetSubscribes())+len(message.GetReleases()) > 0 {
 			l.expectAnswer(now)
 		}

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 func TestTimerExpiresOnceAtItsLatestDueTime(t *testing.T) {
@@ -69,4 +72,28 @@ func TestWorkListKeepsOrderOfItemsBeyondItsTimeSlice(t *testing.T) {
 	if !slices.Equal(changed.items, []int{0, 2, 4, 1}) || !slices.Equal(finished, []int{1}) || !slices.Equal(loaded.items, []int{3, 5, 1}) {
 		t.Errorf("changed %d, finished %d and loaded %d, expected [0 2 4 1], [1] and [3 5 1]", changed.items, finished, loaded.items)
 	}
+}
+
+func TestBatchesWaitForTheirRoundOrItsTimeout(t *testing.T) {
+	w := newTestWorld(t, "host-1")
+	w.connectController().assign(1, nil)
+	w.runFor(50 * time.Millisecond)
+	d := w.traces[testTag].driver
+	expectHeldCount := func(duration time.Duration, expectedCount int) {
+		t.Helper()
+		if w.runFor(duration); len(d.events) != expectedCount || w.loop.batchBytes != 0 {
+			t.Errorf("%d batches are held and %d bytes are due, expected %d and 0", len(d.events), w.loop.batchBytes, expectedCount)
+		}
+	}
+	batch, _ := proto.Marshal(&pb.RecordBatch{Tag: testTag, Epoch: 1})
+	d.awaitedBatchCount, d.deferralEnd = 2, w.now+100*time.Millisecond
+	d.handleBatch("host-1", batch)
+	expectHeldCount(10*time.Millisecond, 1)
+	d.handleBatch("host-1", batch)
+	expectHeldCount(10*time.Millisecond, 0)
+
+	d.awaitedBatchCount, d.deferralEnd = 2, w.now+100*time.Millisecond
+	d.handleBatch("host-1", batch)
+	expectHeldCount(100*time.Millisecond, 1)
+	expectHeldCount(10*time.Millisecond, 0)
 }

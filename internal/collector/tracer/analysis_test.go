@@ -2,8 +2,11 @@ package tracer_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/curiocloud/hoptrace/internal/collector/tracer"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -40,5 +43,21 @@ func TestSummaryIsRepeatedOnlyIfTheInventoryContradictsIt(t *testing.T) {
 		if isFirstSummary := n.evidence.GetCloseTime() == int64(n.analysisTimes[0]); isFirstSummary != isConfirmed {
 			t.Errorf("%s: analyses at %v and evidence of %d ns, expected that of the first only at the owner's port", owner, n.analysisTimes, n.evidence.GetCloseTime())
 		}
+	}
+}
+
+func TestHealthyTraceNeedsFewAdvances(t *testing.T) {
+	n, idleCount := newNetwork(t, true), 0
+	var awaitedCounts []int
+	n.observeActions = func(actions tracer.Actions) {
+		if n.now > 10*time.Second && n.now < 20*time.Second && actions.WakeTime <= n.now+time.Second {
+			idleCount++
+		}
+		if actions.AwaitedBatchCount > 0 && n.now < actions.DeferralEnd {
+			awaitedCounts = append(awaitedCounts, actions.AwaitedBatchCount)
+		}
+	}
+	if n.run(); idleCount > 0 || !slices.Equal(awaitedCounts, []int{6, 5, 4, 3, 2, 1}) {
+		t.Errorf("%d wake times within a second while marking, and awaited batch counts %v, expected none, and one for each hop's last batch", idleCount, awaitedCounts)
 	}
 }

@@ -82,6 +82,8 @@ type network struct {
 	epochCount                         uint64
 	// analysisTimes has the times at which the tracer analyzed its evidence.
 	analysisTimes []time.Duration
+	// observeActions, if set, gets the result of each Advance.
+	observeActions func(tracer.Actions)
 	// lookupTimes has the times at which it asked for the switch of the NIC.
 	lookupTimes []time.Duration
 	// addressOwner, if set, replaces owned_by_port as the answer of the inventory.
@@ -264,6 +266,9 @@ func (n *network) advance() {
 	actions := n.tracer.Advance(n.now)
 	if n.tracer.GetAnalysisTime() == n.now && !slices.Contains(n.analysisTimes, n.now) {
 		n.analysisTimes = append(n.analysisTimes, n.now)
+	}
+	if n.observeActions != nil {
+		n.observeActions(actions)
 	}
 	if actions.LookupNIC {
 		n.lookupTimes = append(n.lookupTimes, n.now)

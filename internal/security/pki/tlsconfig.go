@@ -64,6 +64,7 @@ func (c *Credentials) AgentClientConfig(switchID string) *tls.Config {
 	config.NextProtos = []string{wire.ProtocolName}
 	// crypto/tls generates a P-256 key from a table, five times as fast as an X25519 key.
 	config.CurvePreferences = []tls.CurveID{tls.CurveP256}
+	config.DynamicRecordSizingDisabled = true
 	verifyIdentity := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if switchID == "" {
