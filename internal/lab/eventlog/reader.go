@@ -30,6 +30,24 @@ func ListFiles(directory string) ([]string, error) {
 	return paths, nil
 }
 
+// MeasureFiles returns the total size of the event logs in directories.
+func MeasureFiles(directories []string) (byteCount int64, err error) {
+	for _, directory := range directories {
+		paths, err := ListFiles(directory)
+		if err != nil {
+			return 0, err
+		}
+		for _, path := range paths {
+			info, err := os.Stat(path)
+			if err != nil {
+				return 0, err
+			}
+			byteCount += info.Size()
+		}
+	}
+	return byteCount, nil
+}
+
 // ReadDirectory passes the events of every event log in directory to recorder, one file after another.
 func ReadDirectory(directory string, recorder Recorder) error {
 	paths, err := ListFiles(directory)

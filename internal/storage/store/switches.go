@@ -178,6 +178,24 @@ func (s *Store) ListSwitches() []*pb.Switch {
 	return slices.AppendSeq(make([]*pb.Switch, 0, len(s.switches.entries)), maps.Values(s.switches.entries))
 }
 
+// FindSwitches returns the switches with ids, by ID, in the version of i or in a later one. It omits the IDs that no switch has.
+// The caller must not modify the switches.
+func (i *Inventory) FindSwitches(ctx context.Context, ids []string) (map[string]*pb.Switch, error) {
+	if err := i.refreshSwitches(ctx); err != nil {
+		return nil, err
+	}
+	d := &i.source.store.switches
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	switches := make(map[string]*pb.Switch, len(ids))
+	for _, id := range ids {
+		if entry := d.entries[id]; entry != nil {
+			switches[id] = entry
+		}
+	}
+	return switches, nil
+}
+
 // ListFailoverGroup returns the IDs of the switches whose failover_group is name, in the version of i or in a later one.
 // The caller must not modify them.
 func (i *Inventory) ListFailoverGroup(ctx context.Context, name string) ([]string, error) {

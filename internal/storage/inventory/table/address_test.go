@@ -3,6 +3,7 @@ package table
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
@@ -59,5 +60,20 @@ func TestFindNICsByAddress(t *testing.T) {
 	matches, err := newView(buckets).FindNICsByAddress(t.Context(), netip.MustParseAddr("10.0.0.2"), AddressScope{Tenant: "tenant-0"})
 	if len(matches) != MaxAddressMatchCount+1 {
 		t.Errorf("%d matches with error %v, expected %d", len(matches), err, MaxAddressMatchCount+1)
+	}
+}
+
+func TestFingerprintMatchesOnlyAtTheStartOfARecord(t *testing.T) {
+	const fingerprint = "\x02\x00\x07\x04"
+	var bucket []byte
+	// The value of the first record and the key length of the second spell the fingerprint too.
+	for _, record := range []struct {
+		key   string
+		value BucketID
+	}{{"abcd", 7}, {fingerprint, 8}, {fingerprint, 8}, {"efgh", 9}, {fingerprint, 10}} {
+		bucket = appendRecord(bucket, record.key, encodeBucketID(record.value))
+	}
+	if found := findVMBuckets(bucket, [4]byte([]byte(fingerprint))); !slices.Equal(found, []BucketID{8, 10}) {
+		t.Errorf("buckets = %v, expected 8 and 10", found)
 	}
 }

@@ -4,8 +4,10 @@
 package table
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -82,6 +84,24 @@ func iterateAddressKeys(nic *pb.NIC, omitsSwitchScope bool) iter.Seq2[addressKey
 			if !yield(computeAddressKey(PublicNetwork, address), address) {
 				return
 			}
+		}
+	}
+}
+
+// findVMBuckets returns the distinct values of the records of bucket, of addressTable, that have fingerprint.
+func findVMBuckets(bucket []byte, fingerprint [4]byte) (vmBuckets []BucketID) {
+	// Every record has this size, so a substring search replaces the parsing of thousands.
+	const recordSize, fingerprintOffset, valueOffset = 8, 1, 6
+	for offset := 0; ; offset++ {
+		distance := bytes.Index(bucket[offset:], fingerprint[:])
+		if distance < 0 {
+			return vmBuckets
+		}
+		if offset += distance; offset%recordSize != fingerprintOffset {
+			continue
+		}
+		if id := BucketID(binary.BigEndian.Uint16(bucket[offset-fingerprintOffset+valueOffset:])); !slices.Contains(vmBuckets, id) {
+			vmBuckets = append(vmBuckets, id)
 		}
 	}
 }

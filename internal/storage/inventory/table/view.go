@@ -3,7 +3,6 @@ package table
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -50,28 +49,6 @@ func (v *View) GetSwitch(ctx context.Context, id string) (*pb.Switch, error) {
 		return nil, err
 	}
 	return matches[0], nil
-}
-
-// FindSwitches returns the switches with ids, by ID. It omits the IDs that no switch has.
-func (v *View) FindSwitches(ctx context.Context, ids []string) (map[string]*pb.Switch, error) {
-	bucketIDs := make([]BucketID, len(ids))
-	for index, id := range ids {
-		bucketIDs[index] = switchTable.locateKey(id)
-	}
-	if err := v.loadBuckets(ctx, bucketIDs...); err != nil {
-		return nil, err
-	}
-	switches := make(map[string]*pb.Switch, len(ids))
-	for _, id := range ids {
-		entry, err := v.GetSwitch(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		if entry != nil {
-			switches[id] = entry
-		}
-	}
-	return switches, nil
 }
 
 // GetNetwork returns nil if there is no such network.
@@ -164,20 +141,7 @@ func (v *View) visitNICs(ctx context.Context, networkID string, address netip.Ad
 	if err != nil {
 		return err
 	}
-	// The substring search avoids parsing the bucket for each of a tenant's networks that lack the address.
-	if !bytes.Contains(bucket, key.fingerprint[:]) {
-		return nil
-	}
-	var searchedBuckets []BucketID
-	for fingerprint, value := range iterateRecords(bucket) {
-		if !bytes.Equal(fingerprint, key.fingerprint[:]) {
-			continue
-		}
-		vmBucket := BucketID(binary.BigEndian.Uint16(value))
-		if slices.Contains(searchedBuckets, vmBucket) {
-			continue
-		}
-		searchedBuckets = append(searchedBuckets, vmBucket)
+	for _, vmBucket := range findVMBuckets(bucket, key.fingerprint) {
 		// The substring search avoids decoding the other NICs of the bucket.
 		candidates, err := findMessages[pb.NIC](ctx, v, vmBucket, func(_, value []byte) bool { return bytes.Contains(value, []byte(text)) })
 		if err != nil {

@@ -1,0 +1,52 @@
+# Where the time goes
+
+## Method
+
+`hoptrace-lab prepare` and `run --attach` on 27 VMs of 8 AMD EPYC cores: one for each of 3 controllers, up to 6 collectors and the clients, and 17 for the switches. The round trip is 2 ms, and 5 ms between
+the three zones where a table says so. The VMs' network is a user-space tunnel with an MTU of 60,000. Their hosts took up to 3 cores of a VM, and processors differ by up to a factor of 2. Each figure is from one run.
+
+Phases are the report's `phases`. Machines were sampled every 2 s from `/proc`, and profiled for 20 s. The lab's two reads of `/metrics` a second are about 4% of the nodes' CPU time.
+
+## `peak` at f90c8cfe, seed 5101
+
+68,200 traces, 40,600 switches, every gate zero, one miss.
+
+| seconds | p50 | p90 | p99 | last | mean of the slowest 1% | waits for |
+|---|---|---|---|---|---|---|
+| Acknowledgement | 0.028 | 0.054 | 0.166 | 0.73 | 0.04 | The log's next batch, and its fsync |
+| Arming | 1.63 | 3.04 | 5.16 | 14.0 | 4.54 | The first hop's rule: injected, p50 1.5 s and p99 5 s |
+| Marking | 8.16 | 29.9 | 30.0 | 30.2 | 29.8 | The tenant's packets: 300 at 10 a second |
+| Proof | 0.93 | 5.26 | 6.81 | 14.1 | 2.34 | Records (injected, p99 2 s), and the transit bound of 5 s for a silent link |
+| **Wait** | **15.1** | **33.2** | **35.5** | **47.5** | **36.7** | |
+| The limit | 33.5 | 35.4 | 38.1 | 53.3 | 36.5 | |
+
+**The limit** of the wait is the reference tracer: the injected delays and the sample, with no computing. It always takes the whole sample and arms every hop, so the product is often faster. The slowest 1% are 0.43 s above their own limit.
+**They are last** because they need the whole sample (44 of the slowest 60 are healthy) and drew a slow first hop. The tail from p90 to the last is 14 s, and is the tail of the arming delay. No node is the cause.
+
+| from 40 to 220 s, cores of 8 | computing | in the kernel, mostly sending | tunnel | runnable, without a core | waiting for the disk | idle or taken by the host | MB/s in, out |
+|---|---|---|---|---|---|---|---|
+| Each controller | 0.50 to 0.72 | 0.14 to 0.16 | 0.11 to 0.14 | 0.01 to 0.03 | 0.08 to 0.14 | about 7 | 1.6 to 3.5, 1.3 to 4.7 |
+| Each collector | 0.69 to 0.84 | 0.10 to 0.17 | 0.28 to 0.32 | 0.02 to 0.07 | 0 | about 6 | 4.1, 1.5 |
+| Each machine of switches | 0.41 to 0.66 | 0.21 to 0.35 | 0.34 to 0.52 | 0.02 to 0.22 | 0 | 5.5 to 7.7 | 8 to 22 each way |
+
+The machines mostly wait for the tenants' packets, so the wait of `peak` cannot be won by speed. Its cost can: 16.1 ms of CPU time a trace, 8.8 in collectors and 7.2 in controllers, against a calculated limit of 3.4.
+
+## `zone-loss` at f90c8cfe, seed 5102, 5 ms between zones
+
+The leader's machine and those of two collectors were cut off and lost power. **The system collapsed while every machine had idle cores.** The run was not scored, because its judge needed more than 32 GB.
+
+| | 25 to 45 s | 50 to 90 s | 120 to 160 s |
+|---|---|---|---|
+| Verdicts a second, about | 400 | 300 | 600 |
+| Cores of each of 4 collectors | 3.2 to 3.6 | 2.9 to 3.1 | 0.9 to 2.9 |
+| Cores of each of 2 controllers | 3.0 to 4.4 | 3.3 to 4.4 | 2.9 to 3.2 |
+
+At 65 s a collector ran 11,000 traces, had 10,600 queued, and gave about 40 verdicts a second. Some 60% of the traces need a dead switch and can only wait for its 60th second, but they took the same slots, advances, dials and memory as the others.
+Garbage collection was 27% of a collector and 22% of a controller. Resolving a request was another 20% of a controller: it decompresses about four buckets of the inventory, and parsed each switch's and address's bucket record by record.
+5,000 traces were still running 15 s after the last submission, and the last ended 250 s after it.
+
+## `peak-outage` at f90c8cfe, seed 5103, 5 ms between zones
+
+All controllers and collectors lost power for 60 s. Every gate was zero, 99.2% were conclusive, and the wait p99 was 114 s against a limit of 98 s.
+After the return, 19,000 traces marked at once, and the busiest router got 39,000 marks a second, because interactive traces have no budget. The guests then lagged by up to 5.7 s and skipped 29% of their packets.
+Most of the 520 misses are links at that time; whether the lab's delays caused them was not separated.
