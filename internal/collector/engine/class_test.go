@@ -75,6 +75,20 @@ func TestInteractiveTraceIsAdvancedAndSentBeforeAFlood(t *testing.T) {
 	}
 }
 
+func TestBatchTracesStartAsSoonAsCongestionEnds(t *testing.T) {
+	const runningCount = 1000
+	var q startQueue
+	q.initialize()
+	q.waitingCount.Store(1)
+	for range 7 {
+		q.endPeriod(0, runningCount)
+	}
+	q.hasCaughtUp = true
+	if q.endPeriod(0, runningCount); q.batchLimit.count <= runningCount {
+		t.Errorf("limit = %d after a period without congestion, expected more than the %d running traces", q.batchLimit.count, runningCount)
+	}
+}
+
 func TestBatchLimitFallsAndRecoversWithinSeconds(t *testing.T) {
 	var q startQueue
 	q.initialize()

@@ -48,6 +48,7 @@ type driver struct {
 	reservation *markReservation
 	isHeld      bool
 	isRunning   bool // The trace is counted as having no verdict.
+	dormancy    dormancy
 }
 
 type pendingCommit struct {
@@ -68,15 +69,13 @@ type timedEvent struct {
 
 func startDriver(e *Engine, trace *assignedTrace) *driver {
 	grants := grantRelay{}
-	d := &driver{
-		engine: e, trace: trace, tag: mark.Tag(trace.plan.GetTag()), isBatch: trace.plan.GetIsBatch(), grants: grants,
-		tracer: tracer.New(e.config.Now(), tracer.Config{
-			Plan: trace.plan, State: trace.state, Version: trace.version, DriverID: e.config.NewID() | 1, SubmitTime: trace.submitTime,
-			IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, GetAllowance: e.getAllowance, GetOutage: e.GetOutage,
-			ListReachingCollectors: e.ListReachingCollectors, RecordLimit: e.config.RecordLimit, ServedPeriods: trace.servedPeriods,
-			CanReturnIDs: func(grant *pb.Grant, count uint32) bool { return grants.canReturnIDs(trace, grant, count) },
-		}),
-	}
+	d := &driver{engine: e, trace: trace, tag: mark.Tag(trace.plan.GetTag()), isBatch: trace.plan.GetIsBatch(), grants: grants}
+	d.tracer = tracer.New(e.config.Now(), tracer.Config{
+		Plan: trace.plan, State: trace.state, Version: trace.version, DriverID: e.config.NewID() | 1, SubmitTime: trace.submitTime,
+		IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, GetAllowance: e.getAllowance, GetOutage: d.getOutage,
+		ListReachingCollectors: e.ListReachingCollectors, RecordLimit: e.config.RecordLimit, ServedPeriods: trace.servedPeriods,
+		CanReturnIDs: func(grant *pb.Grant, count uint32) bool { return grants.canReturnIDs(trace, grant, count) },
+	})
 	d.timer = newTimer(d.wake)
 	d.setRunning(!trace.state.GetDecided())
 	e.driverCount++
@@ -153,6 +152,7 @@ func (d *driver) performActions() {
 	} else {
 		e.loop.setTimer(d.timer, actions.WakeTime)
 		d.updateReservation(d.tracer.GetMarkDemand())
+		d.setDormant(d.isRunning && d.tracer.IsDormant())
 		e.admission.setDemand(d, d.tracer.GetDemand())
 	}
 }
@@ -191,6 +191,7 @@ func (d *driver) setRunning(isRunning bool) {
 	if d.isRunning = isRunning; isRunning {
 		change = 1
 	}
+	d.setDormant(false)
 	if d.engine.runningCount.Add(int64(change)); !d.isBatch {
 		d.engine.interactiveCount += change
 	}

@@ -63,6 +63,7 @@ type Engine struct {
 	roundTrips   fleetRoundTrips
 	admission    admissionControl
 	startQueue   startQueue
+	dormant      dormantTraces
 	budgets      markBudgets
 	reachability *reachability
 	redials      *redialQueue
@@ -72,7 +73,7 @@ type Engine struct {
 func New(config Config) *Engine {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{config: config, traces: map[mark.Tag]*assignedTrace{}, links: map[string]*link{}}
-	e.metrics = newMetrics(config.Registerer, &e.runningCount, &e.startQueue.waitingCount, &e.budgets.waitCount)
+	e.metrics = newMetrics(e)
 	e.budgets.switches = map[string]*switchBudget{}
 	e.startQueue.initialize()
 	e.admission.budget = cmp.Or(config.RecordBudget, defaultRecordBudget)
@@ -105,7 +106,7 @@ func (e *Engine) RunIteration(hasMoreInput bool) (hasMoreWork bool) {
 	startTime := now()
 	if startTime >= e.roundTrips.endTime {
 		e.roundTrips.endPeriod(startTime)
-		e.startQueue.endPeriod(e.roundTrips.median, e.CountRunningTraces())
+		e.startQueue.endPeriod(e.roundTrips.median, e.countActiveTraces())
 	}
 	e.startWaitingTraces()
 	loop.expireTimers(startTime)

@@ -21,17 +21,18 @@ type metrics struct {
 	refusedReports, refusedWrites  prometheus.Counter
 }
 
-func newMetrics(registerer prometheus.Registerer, runningCount, queuedCount, heldCount *atomic.Int64) *metrics {
-	factory := promauto.With(registerer)
+func newMetrics(e *Engine) *metrics {
+	factory := promauto.With(e.config.Registerer)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
 	addGauge := func(name, help string, value *atomic.Int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(value.Load()) })
 	}
-	addGauge("running_traces", "Traces without a verdict that this collector drives.", runningCount)
-	addGauge("queued_traces", "Traces that wait for their start, because this collector or its switches are overloaded.", queuedCount)
-	addGauge("held_traces", "Running batch traces that are paused, because a switch of their path has no budget of marked packets left.", heldCount)
+	addGauge("running_traces", "Traces without a verdict that this collector drives.", &e.runningCount)
+	addGauge("dormant_traces", "Running traces that only wait for switches which no collector reaches.", &e.dormant.count)
+	addGauge("queued_traces", "Traces that wait for their start, because this collector or its switches are overloaded.", &e.startQueue.waitingCount)
+	addGauge("held_traces", "Running batch traces that are paused, because a switch of their path has no budget of marked packets left.", &e.budgets.waitCount)
 	m := &metrics{
 		verdicts: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: metricPrefix + "verdicts_total", Help: "Verdicts that this collector committed.",

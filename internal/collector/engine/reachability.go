@@ -130,7 +130,7 @@ func (e *Engine) GetOutage(switchID string) (duration time.Duration, isDown bool
 	if l := e.links[switchID]; l != nil && l.answerTime > now-duration {
 		return 0, false
 	}
-	return duration, outage.GetIsDown() || r.failures[switchID] != nil && r.isInDownZone(switchID)
+	return duration, outage.GetIsDown() || r.failures[switchID] != nil && r.findZoneOutage(switchID).GetIsDown()
 }
 
 // ListReachingCollectors returns the collectors that switchID answers, if it does not answer some other collector.

@@ -28,7 +28,9 @@ func (l *runningLimit) lower(runningCount int) {
 	l.count = max(minRunningLimit, min(l.count, runningCount+int(l.step*float64(runningCount))))
 }
 
-func (l *runningLimit) raise() {
+// raise starts from runningCount if that is higher, because those traces have just run without congestion.
+func (l *runningLimit) raise(runningCount int) {
+	l.count = max(l.count, runningCount)
 	if l.step < l.maxStep {
 		l.step = min(max(2*l.step, minLimitStep), l.maxStep)
 	}

@@ -24,7 +24,7 @@ const (
 
 // startQueue holds new traces back while the collector or its switches are overloaded.
 type startQueue struct {
-	// interactiveLimit applies to the running interactive traces, and batchLimit to all that run.
+	// interactiveLimit applies to the running interactive traces, and batchLimit to all that run. Dormant ones do not count.
 	interactiveLimit, batchLimit runningLimit
 	// waiting is in the order of assignment within each class. An entry is outdated unless its isQueued is set.
 	waiting      classqueue.Queue[assignedTrace]
@@ -63,7 +63,7 @@ func (q *startQueue) endPeriod(roundTrip time.Duration, runningCount int) {
 		case q.waitingCount.Load() == 0:
 			limit.reset(runningCount)
 		default:
-			limit.raise()
+			limit.raise(runningCount)
 		}
 	}
 }
@@ -82,10 +82,13 @@ func (e *Engine) MeasureQueue() (queuedCount int, age time.Duration) {
 // hasRoomFor reports whether the limit allows trace to start.
 func (e *Engine) hasRoomFor(trace *assignedTrace) bool {
 	if trace.plan.GetIsBatch() {
-		return e.CountRunningTraces() < e.startQueue.batchLimit.count
+		return e.countActiveTraces() < e.startQueue.batchLimit.count
 	}
-	return e.interactiveCount < e.startQueue.interactiveLimit.count
+	return e.interactiveCount-e.dormant.interactiveCount < e.startQueue.interactiveLimit.count
 }
+
+// countActiveTraces returns the running traces that are not dormant.
+func (e *Engine) countActiveTraces() int { return int(e.runningCount.Load() - e.dormant.count.Load()) }
 
 // startTrace starts the driver of trace, which has none, or queues it.
 func (e *Engine) startTrace(trace *assignedTrace) {

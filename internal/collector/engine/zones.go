@@ -94,10 +94,13 @@ func (r *reachability) setSharedZones(outages []*pb.SwitchOutage) {
 // isInFailedZone reports whether the probes of its zone stand for those of switchID.
 func (r *reachability) isInFailedZone(switchID string) bool { return r.findZone(switchID).hasFailed() }
 
-// isInDownZone reports whether the zone of switchID is down, and has not answered this collector since. The shared list must be current.
-func (r *reachability) isInDownZone(switchID string) bool {
-	z := r.findZone(switchID)
-	return z != nil && z.shared.GetIsDown() && z.answerTime <= r.sharedTime-time.Duration(z.shared.GetDuration())
+// findZoneOutage returns the shared outage of the zone of switchID. It is nil if the zone has answered this collector since.
+// The shared list must be current.
+func (r *reachability) findZoneOutage(switchID string) *pb.SwitchOutage {
+	if z := r.findZone(switchID); z != nil && z.answerTime <= r.sharedTime-time.Duration(z.shared.GetDuration()) {
+		return z.shared
+	}
+	return nil
 }
 
 // reportZones returns the zones that have failed or answered again, or nil. It probes those that any collector fails to reach.
