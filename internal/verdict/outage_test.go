@@ -37,3 +37,23 @@ func TestOutageIsCitedOnlyIfItCutTheSampleShort(t *testing.T) {
 		}
 	}
 }
+
+func TestOutageDoesNotExcuseAFirstHopThatStaysUnreachable(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The evidence is closed at 60 s, when an outage from 57 s has ended.
+		duration time.Duration
+		isLocal  bool
+		expected pb.InconclusiveReason
+	}{
+		"a minute":                    {time.Minute, false, pb.InconclusiveReason_hop_unreachable},
+		"little more than the outage": {5 * second, false, pb.InconclusiveReason_tracer_unavailable},
+		"the collector's own failure": {time.Minute, true, pb.InconclusiveReason_tracer_unavailable},
+	} {
+		s := newScript()
+		s.grantedCount, s.outages = 0, []*pb.Interval{{Start: int64(57 * second), End: int64(60 * second)}}
+		s.a.evidence.UnreachableDuration, s.a.evidence.IsCollectorFailure = int64(test.duration), test.isLocal
+		if stored := s.buildEvidence(t, s.reports); verdict.Decide(stored).GetReason() != test.expected {
+			t.Errorf("%s: verdict = %q, expected %s", name, describe(stored), test.expected)
+		}
+	}
+}

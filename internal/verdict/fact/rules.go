@@ -95,6 +95,8 @@ const (
 	FiltersApplied
 	// UnmarkedLosses: Fingerprints and counted discards name the site of a loss that met no mark.
 	UnmarkedLosses
+	// UnreachableFirstHops: A first hop that does not answer is the cause of an empty sample, also beside an outage of the tracer.
+	UnreachableFirstHops
 )
 
 // formatRanges has the first and the last format of each rule.
@@ -135,6 +137,7 @@ var formatRanges = [...]struct{ first, last uint32 }{
 	GrantsShowMatches:     {5, FormatVersion},
 	FiltersApplied:        {5, FormatVersion},
 	UnmarkedLosses:        {5, FormatVersion},
+	UnreachableFirstHops:  {5, FormatVersion},
 }
 
 // AppliesTo reports whether evidence with formatVersion is judged with r.

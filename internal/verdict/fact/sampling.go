@@ -252,13 +252,28 @@ func (s *Set) checkStallsReported(sampling *Sampling) Result {
 	return sampling.Hop.Await(DistantPast)
 }
 
+// outranksOutage reports whether cause, which may be nil, would have kept a sampler from opening without any outage of the tracer.
+func (s *Set) outranksOutage(cause *Fact) bool {
+	if cause == nil {
+		return false
+	}
+	if cause.Kind == Unreachable && !cause.IsLocal && s.Applies(UnreachableFirstHops) {
+		unreachableTime := cause.Duration
+		for _, outage := range s.Evidence.GetTracerOutages() {
+			unreachableTime -= max(0, outage.GetEnd()-max(outage.GetStart(), s.Evidence.GetCloseTime()-cause.Duration))
+		}
+		return unreachableTime >= minReportWait
+	}
+	return cause.Kind == Unarmed && s.Applies(OutagesAsCauses)
+}
+
 // CheckUninterrupted checks that no outage or restart has left packets out of the matched count of the origin.
 func (s *Set) CheckUninterrupted(sampling *Sampling) Result {
 	h := sampling.Hop
 	for _, outage := range s.outages {
 		// The engineer asked for traffic at the submission, and the sampler may have opened long after it.
 		if sampling.GetDirection() == pb.Direction_forward && (sampling.Open.Start == Always.Start || outage.Valid.End.Precedes(sampling.Open.Start)) {
-			if result := s.CheckSampling(sampling); s.Applies(OutagesAsCauses) && result.Cause != nil && result.Cause.Kind == Unarmed {
+			if result := s.CheckSampling(sampling); s.outranksOutage(result.Cause) {
 				return result
 			}
 			return h.Fail(outage)
