@@ -73,6 +73,7 @@ func (c *calculation) takeSample(startTime time.Duration, packetCap int) *sample
 		if first.reply && !first.isUsed {
 			continue
 		}
+		c.noteDeadTimes(taken, first.hop, endTime)
 		if slices.ContainsFunc(first.hop.stalls, func(stall interval) bool { return min(stall.end, endTime)-max(stall.start, startTime) > maxCleanStall }) {
 			taken.noteUnproven(1, first.hop.switchID, "is stalled")
 		}
@@ -176,6 +177,11 @@ func (c *calculation) noteReached(taken *sample, reached *hop, instant time.Dura
 	if confirmTime := reached.getFirstConfirmTime(); confirmTime > taken.armedTime {
 		taken.armedTime, taken.slowestHop = confirmTime, reached.switchID
 	}
+	c.noteDeadTimes(taken, reached, instant)
+}
+
+// noteDeadTimes records that taken needs a dead switch if reached is dead at some time from the submission until instant.
+func (c *calculation) noteDeadTimes(taken *sample, reached *hop, instant time.Duration) {
 	for _, dead := range reached.deadTimes {
 		if dead.start <= instant && dead.end > c.submitTime && taken.DeadSwitchID == "" {
 			taken.DeadSwitchID, taken.DeadTime = reached.switchID, c.index.Run.StartTime.Add(dead.start)

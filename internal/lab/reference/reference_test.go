@@ -233,6 +233,8 @@ func TestCalculateNamesTheDeadSwitchThatATraceNeeds(t *testing.T) {
 	}{
 		{"dead from the start", []change{addTracerFault("b", faults.StopSwitch, 5, 0)}, "b"},
 		{"dies during the sample", []change{addTracerFault("c", faults.StopSwitch, 15, 0)}, "c"},
+		{"first hop dies during the sample", []change{addTracerFault("a", faults.StopSwitch, 15, 0)}, "a"},
+		{"first hop dies after the sample", []change{addTracerFault("a", faults.StopSwitch, 30, 0)}, ""},
 		{"dies after the sample", []change{addTracerFault("c", faults.StopSwitch, 30, 0)}, ""},
 		{"behind a total loss", []change{dropAtB, addTracerFault("c", faults.StopSwitch, 5, 0)}, ""},
 	} {
