@@ -37,7 +37,8 @@ func (s FingerprintScope) Covers(tuple *flow.Tuple) bool {
 	return s.Network == tuple.Network && (hasAddresses || s.IsWholeNetwork())
 }
 
-func makePairScope(tuple *flow.Tuple) FingerprintScope {
+// MakePairScope returns the scope of the two addresses of tuple.
+func MakePairScope(tuple *flow.Tuple) FingerprintScope {
 	if tuple.Destination.Less(tuple.Source) {
 		return FingerprintScope{tuple.Network, tuple.Destination, tuple.Source}
 	}
@@ -49,7 +50,7 @@ func makeSelectorScope(network uint32, selector flow.Selector) FingerprintScope 
 	if hasPrefix(selector) {
 		return FingerprintScope{Network: network}
 	}
-	return makePairScope(&flow.Tuple{Network: network, Source: selector.Source.Addr(), Destination: selector.Destination.Addr()})
+	return MakePairScope(&flow.Tuple{Network: network, Source: selector.Source.Addr(), Destination: selector.Destination.Addr()})
 }
 
 // FingerprintLink is the packets from Source to Destination in Network that were sent to Peer, or that arrived from it.
@@ -133,8 +134,8 @@ func (a *Agent) coverLink(t *trace, end tunnelEnd, tuple *flow.Tuple) {
 		state.firstScopes[index].scope = FingerprintScope{Network: tuple.Network}
 		a.useRing(t, state.firstScopes[index].scope)
 	case len(state.firstScopes) < maxTraceRingCount:
-		state.firstScopes = append(state.firstScopes, tunnelScope{end, makePairScope(tuple)})
-		a.useRing(t, makePairScope(tuple))
+		state.firstScopes = append(state.firstScopes, tunnelScope{end, MakePairScope(tuple)})
+		a.useRing(t, MakePairScope(tuple))
 	default:
 		a.useRing(t, FingerprintScope{Network: tuple.Network})
 	}

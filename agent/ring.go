@@ -80,6 +80,7 @@ type fingerprintRing struct {
 	sizeBytes      int
 	// reserveCount is the number of free entries that a refill aims at, and freeCount that which the latest one left.
 	reserveCount, freeCount int
+	refillInterval          time.Duration
 	// droppedUntil is after the time of each dropped entry.
 	droppedUntil time.Duration
 }

@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/flow"
+	"github.com/curiocloud/hoptrace/internal/util/timequeue"
 )
 
 const (
 	// The rings together take at most one in ringBudgetDivisor of Config.MaxBufferBytes.
 	ringBudgetDivisor = 4
-	// The interval between refills doubles within these bounds, and starts again when a ring has used much of its reserve.
+	// The interval between the refills of a ring doubles within these bounds, and starts again when it has used much of its reserve.
 	minRefillInterval, maxRefillInterval = 10 * time.Millisecond, time.Second
 )
 
@@ -22,10 +23,12 @@ type ringTable struct {
 	// wholeNetworkCount spares a packet the second lookup while no ring covers a whole network.
 	wholeNetworkCount atomic.Int32
 	// list has each ring at its listIndex.
-	list           []*fingerprintRing
-	sizeBytes      int
-	refillTimer    Timer
-	refillInterval time.Duration
+	list      []*fingerprintRing
+	sizeBytes int
+	// refills has each ring with blocks at the time of its next refill, and may have released ones. refillTimer is due at refillTime.
+	refills     timequeue.Queue[*fingerprintRing]
+	refillTimer Timer
+	refillTime  time.Duration
 }
 
 // hashAddress is injective for IPv4, and 0 for the invalid address.
@@ -109,7 +112,8 @@ func (a *Agent) createRing(scope FingerprintScope, key flowKey) *fingerprintRing
 		ring.newest = ring.oldest
 		ring.current.Store(ring.oldest)
 		a.refillRing(ring)
-		a.scheduleRefill(minRefillInterval)
+		a.queueRefill(ring, minRefillInterval)
+		a.scheduleRefills()
 	}
 	if scope.IsWholeNetwork() {
 		table.wholeNetworkCount.Add(1)
@@ -156,27 +160,37 @@ func (a *Agent) releaseRing(ring *fingerprintRing, user *trace) {
 	table.list[lastIndex], table.list = nil, table.list[:lastIndex]
 	if lastIndex == 0 {
 		stopTimer(&table.refillTimer)
+		table.refills = timequeue.Queue[*fingerprintRing]{}
 	}
 }
 
-// scheduleRefill refills all rings after interval, unless a refill is due at most that long after the previous one.
-func (a *Agent) scheduleRefill(interval time.Duration) {
+// queueRefill makes the next refill of ring due after interval.
+func (a *Agent) queueRefill(ring *fingerprintRing, interval time.Duration) {
+	ring.refillInterval = interval
+	a.rings.refills.Push(a.now()+interval, ring)
+}
+
+// scheduleRefills sets the timer for the first refill that is due.
+func (a *Agent) scheduleRefills() {
 	table := &a.rings
-	if table.refillTimer != nil && table.refillInterval <= interval {
-		return
-	}
-	stopTimer(&table.refillTimer)
-	table.refillInterval = interval
-	table.refillTimer = a.schedule(interval, func() {
+	if dueTime := table.refills.PeekTime(); dueTime != timequeue.Never && (table.refillTimer == nil || dueTime < table.refillTime) {
 		stopTimer(&table.refillTimer)
-		nextInterval := min(2*interval, maxRefillInterval)
-		table.visitRings(a.yield, func(ring *fingerprintRing) {
-			if wasLow := a.refillRing(ring); wasLow {
-				nextInterval = minRefillInterval
-			}
-		})
-		if len(table.list) > 0 {
-			a.scheduleRefill(nextInterval)
+		table.refillTime, table.refillTimer = dueTime, a.schedule(max(0, dueTime-a.now()), a.refillDueRings)
+	}
+}
+
+// refillDueRings also refills the rings that are due within minRefillInterval, so that a switch with many wakes no more often.
+func (a *Agent) refillDueRings() {
+	table := &a.rings
+	stopTimer(&table.refillTimer)
+	for endTime := a.now() + minRefillInterval; table.refills.PeekTime() < endTime; a.yield() {
+		switch ring := table.refills.Pop(); {
+		case ring.userCount == 0:
+		case a.refillRing(ring):
+			a.queueRefill(ring, minRefillInterval)
+		default:
+			a.queueRefill(ring, min(2*ring.refillInterval, maxRefillInterval))
 		}
-	})
+	}
+	a.scheduleRefills()
 }

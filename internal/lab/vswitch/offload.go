@@ -35,7 +35,8 @@ type offload struct {
 	reports       []func()
 	samplers      []*offloadedSampler
 	counters      []*offloadedCounter
-	rings         []*offloadedRing
+	ringsByID     map[uint64]*offloadedRing
+	ringsByScope  map[agent.FingerprintScope][]*offloadedRing
 	requests      expiringMap[deliveredRequest, struct{}]
 	compactOwners expiringMap[compactKey, compactOwner]
 	flowCounters  map[flowCounterKey]*agent.FlowCounter
@@ -223,7 +224,7 @@ func (o *offload) arriveFromTunnel(peer string, link pb.Link, encodedMark []byte
 	o.queueHookLocked(packet, func(tracer *agent.Agent, packet *agent.Packet) {
 		reported.reported = tracer.ArriveFromTunnel(peer, link, copiedMark, packet)
 		if hasCompactMark && !reported.reported.IsMarked() {
-			o.unclaimFingerprint(peer, visit.arrivalKey.fingerprint)
+			o.unclaimFingerprint(peer, &packet.Flow, visit.arrivalKey.fingerprint)
 		}
 	})
 	return visit

@@ -50,18 +50,36 @@ func (r *offloadedRing) add(peer string, isSent, isClaimed bool, packet *agent.P
 	r.entries = append(r.entries, added)
 }
 
-// unclaimFingerprint makes the latest claimed arrival from peer with value count as unmarked, because no trace has claimed its mark.
-func (o *offload) unclaimFingerprint(peer string, value uint32) {
+// visitRingsLocked calls visit for each ring that covers tuple.
+func (o *offload) visitRingsLocked(tuple *flow.Tuple, visit func(*offloadedRing)) {
+	for _, scope := range [...]agent.FingerprintScope{agent.MakePairScope(tuple), {Network: tuple.Network}} {
+		for _, ring := range o.ringsByScope[scope] {
+			visit(ring)
+		}
+	}
+}
+
+func (o *offload) removeRingLocked(removed *offloadedRing) {
+	scope := removed.rule.Scope
+	delete(o.ringsByID, removed.rule.ID)
+	o.ringsByScope[scope] = slices.DeleteFunc(o.ringsByScope[scope], func(ring *offloadedRing) bool { return ring == removed })
+	if len(o.ringsByScope[scope]) == 0 {
+		delete(o.ringsByScope, scope)
+	}
+}
+
+// unclaimFingerprint makes the latest claimed arrival of tuple from peer with value count as unmarked, because no trace has claimed its mark.
+func (o *offload) unclaimFingerprint(peer string, tuple *flow.Tuple, value uint32) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for _, ring := range o.rings {
+	o.visitRingsLocked(tuple, func(ring *offloadedRing) {
 		for index, entry := range slices.Backward(ring.entries) {
 			if entry.IsClaimed && entry.Fingerprint == value && entry.link.Peer == peer {
 				ring.entries[index].IsClaimed = false
 				break
 			}
 		}
-	}
+	})
 }
 
 // mergeSegment adds next, an IP packet of size bytes, to the buffer of e if it is its next segment.
@@ -83,11 +101,11 @@ func (e *ringEntry) mergeSegment(next *ringEntry, size uint16) (isMerged bool) {
 func (o *offload) ReadRing(ruleID uint64, links []agent.FingerprintLink, start, end time.Duration, visit func(int, agent.FingerprintEntry)) time.Duration {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	ringIndex := slices.IndexFunc(o.rings, func(ring *offloadedRing) bool { return ring.rule.ID == ruleID })
-	if ringIndex < 0 {
+	ring := o.ringsByID[ruleID]
+	if ring == nil {
 		return math.MaxInt64
 	}
-	for _, entry := range o.rings[ringIndex].entries {
+	for _, entry := range ring.entries {
 		if entry.Time < start || entry.Time > end {
 			continue
 		}
@@ -95,5 +113,5 @@ func (o *offload) ReadRing(ruleID uint64, links []agent.FingerprintLink, start, 
 			visit(linkIndex, entry.FingerprintEntry)
 		}
 	}
-	return o.rings[ringIndex].completeSince
+	return ring.completeSince
 }

@@ -54,16 +54,21 @@ func (o *offload) addRule(rule agent.Rule) {
 	case agent.CountRule:
 		o.counters = append(o.counters, &offloadedCounter{rule: rule})
 	case agent.FingerprintRule:
-		o.rings = append(o.rings, &offloadedRing{rule: rule})
+		ring := &offloadedRing{rule: rule}
+		putEntry(&o.ringsByID, rule.ID, ring)
+		putEntry(&o.ringsByScope, rule.Scope, append(o.ringsByScope[rule.Scope], ring))
 	}
 }
 
 func (o *offload) removeRule(ruleID uint64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if ring := o.ringsByID[ruleID]; ring != nil {
+		o.removeRingLocked(ring)
+		return
+	}
 	o.samplers = slices.DeleteFunc(o.samplers, func(sampler *offloadedSampler) bool { return sampler.rule.ID == ruleID })
 	o.counters = slices.DeleteFunc(o.counters, func(counter *offloadedCounter) bool { return counter.rule.ID == ruleID })
-	o.rings = slices.DeleteFunc(o.rings, func(ring *offloadedRing) bool { return ring.rule.ID == ruleID })
 }
 
 // updateSampler calls update with the mutex held, if the rule with ruleID is a live sampler.
@@ -155,10 +160,8 @@ func (o *offload) countOnTunnelLocked(peer string, isSent bool, packet *agent.Pa
 		}
 	}
 	isClaimed := isMarked && !isSent && packet.HasCompactMark
-	for _, ring := range o.rings {
-		if (!isMarked || isClaimed) && ring.rule.Scope.Covers(&packet.Flow) {
-			ring.add(peer, isSent, isClaimed, packet, o.clock.Now())
-		}
+	if !isMarked || isClaimed {
+		o.visitRingsLocked(&packet.Flow, func(ring *offloadedRing) { ring.add(peer, isSent, isClaimed, packet, o.clock.Now()) })
 	}
 }
 
