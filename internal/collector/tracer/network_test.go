@@ -73,8 +73,8 @@ type network struct {
 	// dropsWrite selects the writes that are neither stored nor answered.
 	dropsWrite func(*pb.TraceUpdate) bool
 
-	// hasEqualPackets gives all packets one fingerprint.
-	hasEqualPackets bool
+	// hasEqualPackets gives all packets one fingerprint, and hasEqualPairs each two.
+	hasEqualPackets, hasEqualPairs bool
 	// One in replyDivisor delivered packets is answered, or none if it is 0.
 	replyDivisor, deliveredCount       int
 	markCount, messageCount, ruleCount int
@@ -345,11 +345,14 @@ func (n *network) cancel() {
 	n.advance()
 }
 
-// newPacket returns a packet that equals no other, unless hasEqualPackets is set.
+// newPacket returns a packet that equals no other, unless hasEqualPackets or hasEqualPairs is set.
 func (n *network) newPacket(tuple flow.Tuple) *agent.Packet {
 	n.packetCount++
 	if n.hasEqualPackets {
 		return &agent.Packet{Flow: tuple, Size: 100, Fingerprint: 1}
+	}
+	if n.hasEqualPairs {
+		return &agent.Packet{Flow: tuple, Size: 100, Fingerprint: 1 + n.packetCount/2}
 	}
 	return &agent.Packet{Flow: tuple, Size: 100, Fingerprint: n.packetCount}
 }
