@@ -8,6 +8,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // failoverPeriod is how long after its start a fault of a collector or of the store's leader hits new traces.
@@ -66,14 +67,36 @@ func (c *traceCheck) isHitByControlFault(endTime ledger.Time) bool {
 // mayHaveLackedOwner reports whether a controller, or a collector that can have owned the trace, had a fault from submission
 // until the verdict. The ledger shows an owner only once it has reached a switch.
 func (c *traceCheck) mayHaveLackedOwner() bool {
-	var owners []string
-	for _, hop := range c.hops {
-		owners = append(owners, hop.Collectors...)
-	}
+	owners := c.listOwners()
 	return slices.ContainsFunc(c.index.ControlFaults, func(fault *history.NodeFault) bool {
 		return fault.Overlaps(c.submitTime.Add(-commitAllowance), c.readableTime) &&
 			(fault.Effect != history.CollectorFault || len(owners) == 0 || slices.Contains(owners, fault.Node) || fault.Start <= c.findFirstRequestTime())
 	})
+}
+
+func (c *traceCheck) listOwners() (owners []string) {
+	for _, hop := range c.hops {
+		owners = append(owners, hop.Collectors...)
+	}
+	return owners
+}
+
+// hadStarvedNode reports whether a controller, or a collector that drove the trace, waited for a processor for half of period,
+// which may be nil. That happens without a fault on an overloaded machine.
+func (c *traceCheck) hadStarvedNode(period *pb.Period) bool {
+	span, owners := c.convertPeriod(period, 0), c.listOwners()
+	minWait := (period.GetEnd().AsDuration() - period.GetStart().AsDuration()) / 2
+	previous, waits := map[string]history.Usage{}, map[string]float64{}
+	for _, usage := range c.index.Usage {
+		earlier, found := previous[usage.Node]
+		if previous[usage.Node] = usage; !found || !span.Overlaps(earlier.Time, usage.Time) || usage.Role == history.Collector && !slices.Contains(owners, usage.Node) {
+			continue
+		}
+		if waits[usage.Node] += max(0, usage.CPUWaitSeconds-earlier.CPUWaitSeconds); minWait > 0 && waits[usage.Node] >= minWait.Seconds() {
+			return true
+		}
+	}
+	return false
 }
 
 // findFirstRequestTime returns when a switch first got a request for a rule of the trace, or the acknowledgement if none did.

@@ -218,6 +218,17 @@ func (f *fixture) makeInconclusive(reason pb.InconclusiveReason, switchID string
 	f.verdict.Outcome, f.verdict.Reason, f.verdict.Directions = pb.Outcome_inconclusive, reason, []*pb.DirectionResult{f.direction}
 }
 
+// citeOutage makes the verdict cite an outage from 2 s to 5 s after the submission. A node with role, which is not the trace's
+// collector, waits for a processor for waitSeconds in the 2 s from startSecond.
+func (f *fixture) citeOutage(role history.Role, startSecond, waitSeconds float64) {
+	f.makeInconclusive(pb.InconclusiveReason_tracer_unavailable, "")
+	f.direction.Cause.Period = &pb.Period{Start: durationpb.New(2 * time.Second), End: durationpb.New(5 * time.Second)}
+	f.Usage = []history.Usage{
+		{Time: at(startSecond), Role: role, Node: "other", CPUWaitSeconds: 10},
+		{Time: at(startSecond + 2), Role: role, Node: "other", CPUWaitSeconds: 10 + waitSeconds},
+	}
+}
+
 // check judges the fixture, in which the digest "final" stands for that of the final verdict.
 func (f *fixture) check() (*TraceResult, []Finding) {
 	for index := range f.trace.Calls {

@@ -195,7 +195,7 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	case pb.InconclusiveReason_hop_stalled:
 		return c.hasSwitchFault(hop.SwitchID, c.readableTime, history.DatapathStall, history.SwitchPause) || c.wasStarved(hop.SwitchID) || c.hadStandingQueue(hop.SwitchID)
 	case pb.InconclusiveReason_tracer_unavailable:
-		return c.mayHaveLackedOwner()
+		return c.mayHaveLackedOwner() || c.hadStarvedNode(uncertainty.GetPeriod())
 	case pb.InconclusiveReason_unsampled_loss:
 		return !c.isFlowCounted() && !c.limits.Probe || c.countFlowLossAt(uncertainty, reply) > 0
 	default:
@@ -389,7 +389,7 @@ func (t *truth) measureLongestDelay() (longest time.Duration) {
 	return longest
 }
 
-// hadIncompleteRecords reports whether hop had declared a gap, or had not handed the driver that decided a watermark
+// hadIncompleteRecords reports whether hop had declared a gap or an incomplete claim, or had not handed the driver that decided a watermark
 // past every packet that could reach it.
 func (c *traceCheck) hadIncompleteRecords(hop *hopTruth) bool {
 	lastTime := c.findDueWatermarkTime(hop)
@@ -398,7 +398,7 @@ func (c *traceCheck) hadIncompleteRecords(hop *hopTruth) bool {
 		if len(hop.Drivers) > 1 {
 			received = epoch.filterHandovers(hop.Drivers, c.trace.Final.GetEvidence().GetDriverId())
 		}
-		return epoch.hasGapBetween(0, never) || received.findPassedWatermark(lastTime, len(epoch.recordTimes), c.getCloseTime()) == nil
+		return epoch.hasGapBetween(0, never) || epoch.HasIncompleteClaim || received.findPassedWatermark(lastTime, len(epoch.recordTimes), c.getCloseTime()) == nil
 	})
 }
 

@@ -243,6 +243,14 @@ func TestCheckJudgesReasons(t *testing.T) {
 			f.addCollectorFault(3, 8)
 			f.NodeFaults[0].Node = "collector-2"
 		}, "is untrue"},
+		{"tracer_unavailable while a controller is starved", delivered, func(f *fixture) { f.citeOutage(history.Controller, 4, 2) }, ""},
+		{"tracer_unavailable while a controller waits briefly", delivered, func(f *fixture) { f.citeOutage(history.Controller, 4, 1) }, "is untrue"},
+		{"tracer_unavailable before a controller is starved", delivered, func(f *fixture) { f.citeOutage(history.Controller, 20, 2) }, "is untrue"},
+		{"tracer_unavailable while another trace's collector is starved", delivered, func(f *fixture) { f.citeOutage(history.Collector, 4, 2) }, "is untrue"},
+		{"records_incomplete after an incomplete claim", delivered, func(f *fixture) {
+			f.makeInconclusive(pb.InconclusiveReason_records_incomplete, "b")
+			f.hops["b"].AddIncompleteClaim(f.hops["b"].Epochs[0].Epoch)
+		}, ""},
 		{"no reason", delivered, func(f *fixture) { f.makeInconclusive(0, "") }, "is untrue"},
 		{"records_incomplete although both drivers got every record", delivered, func(f *fixture) {
 			f.makeInconclusive(pb.InconclusiveReason_records_incomplete, "b")

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -25,6 +26,8 @@ const (
 type Usage struct {
 	CPUSeconds float64
 	RSSBytes   uint64
+	// CPUWaitSeconds is the time for which its threads waited for a processor.
+	CPUWaitSeconds float64
 }
 
 type processStatus struct {
@@ -44,8 +47,21 @@ func readProcessStatus(processID int) (processStatus, error) {
 	userTicks, userError := strconv.ParseUint(fields[userTimeIndex], 10, 64)
 	systemTicks, systemError := strconv.ParseUint(fields[systemTimeIndex], 10, 64)
 	pageCount, rssError := strconv.ParseUint(fields[rssIndex], 10, 64)
-	usage := Usage{float64(userTicks+systemTicks) / clockTicksPerSecond, pageCount * uint64(os.Getpagesize())}
+	usage := Usage{CPUSeconds: float64(userTicks+systemTicks) / clockTicksPerSecond, RSSBytes: pageCount * uint64(os.Getpagesize())}
 	return processStatus{usage, fields[0]}, errors.Join(userError, systemError, rssError)
+}
+
+// readCPUWait sums the second field of /proc/PID/task/*/schedstat. It omits the threads that have ended.
+func readCPUWait(processID int) (total time.Duration) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", processID)) // The pattern is valid.
+	for _, path := range paths {
+		var runTime, waitTime time.Duration
+		content, _ := os.ReadFile(path)
+		if _, err := fmt.Sscan(string(content), &runTime, &waitTime); err == nil {
+			total += waitTime
+		}
+	}
+	return total
 }
 
 // SampleUsage reads the usage of node from /proc, or from its metrics if it runs on another machine. It fails while
@@ -58,7 +74,7 @@ func (c *Cluster) SampleUsage(ctx context.Context, node *Node) (Usage, error) {
 		if err != nil {
 			return Usage{}, err
 		}
-		return Usage{values[0], uint64(values[1])}, nil
+		return Usage{CPUSeconds: values[0], RSSBytes: uint64(values[1])}, nil
 	}
 	running := node.getProcess()
 	if running == nil {
@@ -66,6 +82,7 @@ func (c *Cluster) SampleUsage(ctx context.Context, node *Node) (Usage, error) {
 	}
 	status, err := readProcessStatus(running.command.Process.Pid)
 	if err == nil {
+		status.CPUWaitSeconds = readCPUWait(running.command.Process.Pid).Seconds()
 		node.mutex.Lock()
 		defer node.mutex.Unlock()
 		node.cpuSeconds = append(node.cpuSeconds[max(0, len(node.cpuSeconds)+1-loadSampleCount):], status.CPUSeconds)

@@ -206,6 +206,8 @@ func (b *Builder) RecordTracer(event *TracerEvent) {
 		b.ensureHop(state, event.Tag).AddSamplerRequest(ledger.SamplerRequest{Time: eventTime, Epoch: event.Epoch, SamplerLimits: event.Sampler})
 	case ArmingConfirmed:
 		b.ensureHop(state, event.Tag).AddStatus(eventTime, &pb.HopStatus{State: pb.ArmState_armed, Epoch: event.Epoch})
+	case ClaimIncomplete:
+		b.ensureHop(state, event.Tag).AddIncompleteClaim(event.Epoch)
 	case BatchSent:
 		b.addCompactRecords(b.ensureHop(state, event.Tag), event)
 		b.ensureHop(state, event.Tag).AddBatch(eventTime, event.Collector, event.Batch, func(time.Duration) ledger.Time { return ledger.Time(event.WatermarkTime) })

@@ -66,6 +66,8 @@ const (
 	WorkerStalled
 	// SamplerRequested sets Tag, Epoch and Sampler, for each sampler of a request that is passed to the agent.
 	SamplerRequested
+	// ClaimIncomplete sets Tag and Epoch for a status which says that visits from the time of a claim are no longer held.
+	ClaimIncomplete
 )
 
 // TracerEvent is something that the tracer did at a switch, as seen from outside the agent.

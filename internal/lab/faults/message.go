@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -77,6 +78,11 @@ func (l *Link) recordDelivery(delivered *envelope) {
 		}
 		if message.GetState() != pb.ArmState_armed {
 			return
+		}
+		if slices.ContainsFunc(message.GetClaims(), func(claim *pb.ClaimStatus) bool {
+			return claim.GetCompleteSince() > max(claim.GetSince(), message.GetArmedSince())
+		}) {
+			l.injector.record(eventlog.TracerEvent{Kind: eventlog.ClaimIncomplete, Tag: event.Tag, Epoch: message.GetEpoch()})
 		}
 		event.Kind, event.Epoch = eventlog.ArmingConfirmed, message.GetEpoch()
 	case *pb.RecordBatch:

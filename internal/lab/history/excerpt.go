@@ -34,7 +34,7 @@ func (h *History) BuildExcerpt(traces []*Trace, source ledger.Ledger) *History {
 		switchIDs[hop.SwitchID] = true
 	}
 	return &History{
-		Run: h.Run, Traces: traces, TracerFaults: h.TracerFaults, NodeFaults: h.NodeFaults,
+		Run: h.Run, Traces: traces, TracerFaults: h.TracerFaults, NodeFaults: h.NodeFaults, Usage: h.Usage,
 		NetworkFaults: selectElements(h.NetworkFaults, func(fault *NetworkFault) bool {
 			return len(fault.Fault.Flows) == 0 || slices.ContainsFunc(fault.Fault.Flows, func(flowID packet.FlowID) bool { return flowIDs[flowID] })
 		}),

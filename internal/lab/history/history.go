@@ -234,4 +234,6 @@ type Usage struct {
 	// CPUSeconds is cumulative, and starts again at 0 after a restart.
 	CPUSeconds float64 `json:"cpu_seconds"`
 	RSSBytes   uint64  `json:"rss_bytes"`
+	// CPUWaitSeconds is like CPUSeconds for the time in which threads waited for a processor. It is 0 for a node on another machine.
+	CPUWaitSeconds float64 `json:"cpu_wait_seconds,omitempty"`
 }

@@ -14,6 +14,8 @@ type Epoch struct {
 	Epoch uint64 `json:"epoch"`
 	// ConfirmTime is the first handover of a status that says armed, or 0.
 	ConfirmTime Time `json:"confirm_time,omitempty"`
+	// HasIncompleteClaim is set if the switch declared that it had discarded visits with the compact mark before their claim.
+	HasIncompleteClaim bool `json:"has_incomplete_claim,omitempty"`
 	// Handovers are in the order of time.
 	Handovers []Handover `json:"handovers,omitempty"`
 	// Records is indexed by sequence number.
@@ -79,6 +81,9 @@ func (h *Hop) AddStatus(handoverTime Time, status *pb.HopStatus) {
 		epoch.ConfirmTime = handoverTime
 	}
 }
+
+// AddIncompleteClaim sets HasIncompleteClaim of the epoch with epochID.
+func (h *Hop) AddIncompleteClaim(epochID uint64) { h.ensureEpoch(epochID).HasIncompleteClaim = true }
 
 // AddBatch records that batch left the switch for collector at handoverTime. convertTime maps the agent's clock to the lab's.
 func (h *Hop) AddBatch(handoverTime Time, collector string, batch *pb.RecordBatch, convertTime func(agentTime time.Duration) Time) {

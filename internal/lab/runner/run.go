@@ -154,7 +154,7 @@ func (l *Lab) sampleUsage(node *cluster.Node) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.history.Usage = append(l.history.Usage,
-			history.Usage{Time: sampleTime, Role: role, Node: node.Name, CPUSeconds: usage.CPUSeconds, RSSBytes: usage.RSSBytes})
+			history.Usage{Time: sampleTime, Role: role, Node: node.Name, CPUSeconds: usage.CPUSeconds, RSSBytes: usage.RSSBytes, CPUWaitSeconds: usage.CPUWaitSeconds})
 	})
 }
 
