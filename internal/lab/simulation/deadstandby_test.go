@@ -180,3 +180,12 @@ network-fault id=m1 switch_id=a on_link kind=takeover next_hop=b receiver=standb
 network-fault id=m2 switch_id=a on_link kind=takeover next_hop=b receiver=standby start=19s end=20.5s
 network-fault id=m3 switch_id=a on_link kind=takeover next_hop=b receiver=standby start=23s end=24.5s`, 1, 6)
 }
+
+// The first marks precede the first echo, so only the later ones name the standby as their peer.
+func TestCountsAreCompleteThroughAStandbyThatHasTheAddress(t *testing.T) {
+	script := strings.Replace(formatStandbyScript("packets_per_second=50", "stop_switch"), "switches=standby", "switches=b", 1) + standbyTakeover + "id=move\n"
+	result, _ := runScript(t, script)
+	if counts := result.GetDirections()[0].GetFlowCounts(); result.GetOutcome() != pb.Outcome_no_loss || counts.GetCoverage() != pb.CountCoverage_counts_complete {
+		t.Errorf("outcome = %s with the flow counts %v, expected no_loss and counts_complete", result.GetOutcome(), counts)
+	}
+}

@@ -211,8 +211,8 @@ func (p passage) hasSameRoute(other passage) bool {
 
 // numberRoutes sets the routeNumber of deliveries. A mark on a new route overtakes any packets that the old one holds.
 func (s *summarizer) numberRoutes(deliveries []passage) {
-	// leaves has the event of each hop's leave on the current route, plus 1.
-	var leaves [math.MaxUint8 + 1]uint16
+	// leaves has the event of each hop's leave on the current route, plus 1, and nextEpochs that of the record after it.
+	var leaves, nextEpochs [math.MaxUint8 + 1]uint16
 	// hasChanged is set if the previous packet has changed leaves. Otherwise another of its shape does not either.
 	routeNumber, hasChanged := 0, false
 	for index := range deliveries {
@@ -221,20 +221,29 @@ func (s *summarizer) numberRoutes(deliveries []passage) {
 			continue
 		}
 		hasChanged = false
-		for _, held := range s.packets[deliveries[index].packetID] {
+		records := s.packets[deliveries[index].packetID]
+		for recordIndex, held := range records {
 			traits := s.log.traits[held.eventIndex]
-			known := &leaves[uint8(traits.getHopIndex())]
+			known, nextEpoch := &leaves[uint8(traits.getHopIndex())], &nextEpochs[uint8(traits.getHopIndex())]
 			if traits.getKind() != pb.EventKind_leave || *known == held.eventIndex+1 {
 				continue
 			}
-			if *known != 0 && s.log.events[*known-1].GetPeer() != s.log.events[held.eventIndex].GetPeer() {
+			epochIndex := records[min(recordIndex+1, len(records)-1)].epochIndex
+			if *known != 0 && !isSameExit(s.log.events[*known-1], s.log.events[held.eventIndex], epochIndex == *nextEpoch && epochIndex != held.epochIndex) {
 				routeNumber++
 				clear(leaves[uint8(traits.getHopIndex()):])
 			}
-			*known, hasChanged = held.eventIndex+1, true
+			*known, *nextEpoch, hasChanged = held.eventIndex+1, epochIndex, true
 		}
 		deliveries[index].routeNumber = routeNumber
 	}
+}
+
+// isSameExit reports whether the leaves earlier and later went to one switch. isNextEpochSame is set if their packets were next seen
+// in one epoch. Only the leaves within a period of echoes name the standby that has their address.
+func isSameExit(earlier, later *pb.Event, isNextEpochSame bool) bool {
+	isRenamed := later.GetAddressedSwitchId() == earlier.GetPeer() || earlier.GetAddressedSwitchId() == later.GetPeer()
+	return earlier.GetPeer() == later.GetPeer() || (isRenamed && isNextEpochSame)
 }
 
 // splitRuns divides passages where their anchors change to another counter, as after a restart or a change of path.
