@@ -18,5 +18,3 @@ A collector keeps 1,024 dormant batch traces. Beyond that the oldest is **shed**
 | Shed the newest | It has observed the outage for the shortest time |
 
 The price: in a flood, a partition of 15 to 60 s turns the excess of batch traces into true `hop_unreachable` verdicts, which would otherwise have been refusals.
-
-The batch limit also restarts from the running traces when congestion ends. It had fallen to half of them, and took four more periods to allow any start.

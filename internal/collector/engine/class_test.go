@@ -74,35 +74,3 @@ func TestInteractiveTraceIsAdvancedAndSentBeforeAFlood(t *testing.T) {
 		t.Errorf("%d requests were sent in the end, expected over %d", len(agent.statuses), floodCount)
 	}
 }
-
-func TestBatchTracesStartAsSoonAsCongestionEnds(t *testing.T) {
-	const runningCount = 1000
-	var q startQueue
-	q.initialize()
-	q.waitingCount.Store(1)
-	for range 7 {
-		q.endPeriod(0, runningCount)
-	}
-	q.hasCaughtUp = true
-	if q.endPeriod(0, runningCount); q.batchLimit.count <= runningCount {
-		t.Errorf("limit = %d after a period without congestion, expected more than the %d running traces", q.batchLimit.count, runningCount)
-	}
-}
-
-func TestBatchLimitFallsAndRecoversWithinSeconds(t *testing.T) {
-	var q startQueue
-	q.initialize()
-	q.waitingCount.Store(1)
-	endPeriods := func(count int, hasCaughtUp bool) {
-		for range count {
-			q.hasCaughtUp = hasCaughtUp
-			q.endPeriod(0, q.batchLimit.count)
-		}
-	}
-	if endPeriods(7, false); q.batchLimit.count > minIdleLimit/8 {
-		t.Errorf("limit = %d after 14 s of congestion, expected at most %d", q.batchLimit.count, minIdleLimit/8)
-	}
-	if endPeriods(9, true); q.batchLimit.count < minIdleLimit {
-		t.Errorf("limit = %d after 18 s without congestion, expected at least %d", q.batchLimit.count, minIdleLimit)
-	}
-}

@@ -75,7 +75,7 @@ func New(config Config) *Engine {
 	e := &Engine{config: config, traces: map[mark.Tag]*assignedTrace{}, links: map[string]*link{}}
 	e.metrics = newMetrics(e)
 	e.budgets.switches = map[string]*switchBudget{}
-	e.startQueue.initialize()
+	e.startQueue.limit.reset(0)
 	e.admission.budget = cmp.Or(config.RecordBudget, defaultRecordBudget)
 	e.reachability, e.redials = newReachability(e), newRedialQueue(e)
 	e.controllers.switchTime = never
@@ -125,7 +125,7 @@ func (e *Engine) RunIteration(hasMoreInput bool) (hasMoreWork bool) {
 	e.controllers.flush()
 	loop.changedLinks.process(now, (*link).sendRequests, (*link).updateState)
 	hasMoreWork = hasMoreInput || loop.batchBytes > 0 || len(loop.batchClassWork.changed.items) > 0
-	e.startQueue.hasCaughtUp = e.startQueue.hasCaughtUp || !hasMoreWork
+	e.startQueue.hasCaughtUp = e.startQueue.hasCaughtUp || !hasMoreInput && loop.estimateBacklog() < maxQueueingDelay
 	return hasMoreWork
 }
 

@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	// maxSerialTime is how long a phase of an iteration runs on one goroutine before others join it.
+	// maxSerialTime is how long a phase of an iteration runs on one goroutine before others join it. They do so at once if it
+	// is expected to take twice as long.
 	maxSerialTime = 5 * time.Millisecond
-	// A phase of more than burstFactor times maxSerialTime is a burst, as after a takeover or a released backlog.
-	burstFactor = 20
+	// A phase that would take burstTime even on all current processors is a burst, as after a takeover or under overload.
+	burstTime = 50 * time.Millisecond
 	// An iteration advances drivers with batches for twice the time that its reads and its other drivers took, because verdicts
 	// come from batches: an overloaded collector that prefers other work finishes ever fewer traces. Beyond longBatchTimeSlice
 	// that falls to a quarter, so that a drain delays no new trace. If no input is left, they get at least batchTimeSlice.
@@ -27,7 +28,7 @@ const (
 	maxWaitingBatchBytes = 128 << 20
 )
 
-// maxProcessorCount is the GOMAXPROCS that a burst gets at once. The node lowers it from its CPU use, which cannot
+// maxProcessorCount bounds the GOMAXPROCS that a burst doubles. The node lowers it from its CPU use, which cannot
 // reveal a burst on a machine that is busy with other processes.
 var maxProcessorCount = runtime.GOMAXPROCS(0)
 
@@ -63,6 +64,17 @@ func (l *eventLoop) computeBatchTimeSlice(otherDuration, maxTimeSlice time.Durat
 		return min(timeSlice, maxTimeSlice)
 	}
 	return min(max(timeSlice, batchTimeSlice), maxTimeSlice)
+}
+
+// estimateBacklog returns how long the drivers that wait will take on the current processors.
+func (l *eventLoop) estimateBacklog() (total time.Duration) {
+	for _, work := range [...]*driverWork{&l.interactiveWork, &l.batchClassWork} {
+		total += work.changed.estimateSerialTime() + work.loaded.estimateSerialTime()
+	}
+	if total == 0 {
+		return 0
+	}
+	return total / time.Duration(runtime.GOMAXPROCS(0))
 }
 
 func (l *eventLoop) hasWork() bool {
@@ -111,6 +123,12 @@ type workList[Item comparable] struct {
 	members map[Item]bool
 	// spare is the memory of the items that were processed last.
 	spare []Item
+	// itemTime is the recent mean time for which an item occupied one processor.
+	itemTime time.Duration
+}
+
+func (w *workList[Item]) estimateSerialTime() time.Duration {
+	return time.Duration(len(w.items)) * w.itemTime
 }
 
 func (w *workList[Item]) add(item Item) {
@@ -146,16 +164,24 @@ func (w *workList[Item]) processFor(now func() time.Duration, maxDuration time.D
 		return
 	}
 	items, startTime := w.items, now()
-	count := 0
-	for ; count < len(items) && (count == 0 || now()-startTime < min(maxSerialTime, maxDuration)); count++ {
+	count, serialTime := 0, min(maxSerialTime, maxDuration)
+	if w.estimateSerialTime() > 2*maxSerialTime {
+		serialTime = 0
+	}
+	for ; count < len(items) && (count == 0 || now()-startTime < serialTime); count++ {
 		prepare(items[count])
 	}
+	busyTime := now() - startTime
 	if count < len(items) {
-		if len(items) > burstFactor*count && runtime.GOMAXPROCS(0) < maxProcessorCount {
-			runtime.GOMAXPROCS(maxProcessorCount)
+		processorCount := runtime.GOMAXPROCS(0)
+		if max(w.itemTime, busyTime/time.Duration(count))*time.Duration(len(items)) > burstTime*time.Duration(processorCount) && processorCount < maxProcessorCount {
+			processorCount = min(2*processorCount, maxProcessorCount)
+			runtime.GOMAXPROCS(processorCount)
 		}
-		count += runInParallel(items[count:], prepare, func() bool { return now()-startTime < maxDuration })
+		parallelCount := runInParallel(items[count:], prepare, func() bool { return now()-startTime < maxDuration })
+		count, busyTime = count+parallelCount, busyTime+(now()-startTime-busyTime)*time.Duration(min(parallelCount, processorCount))
 	}
+	w.itemTime += (busyTime/time.Duration(count) - w.itemTime) / 4
 	w.items = w.spare
 	w.items = append(w.items, items[count:]...)
 	for _, item := range items[:count] {

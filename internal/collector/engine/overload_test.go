@@ -77,22 +77,48 @@ func TestQueuedTraceStartsWhenCancelledOrDue(t *testing.T) {
 	w.expectRunningCount(119)
 }
 
-func TestLastingNetworkDelayIsNoCongestion(t *testing.T) {
-	var q startQueue
-	q.initialize()
-	q.interactiveLimit.count, q.interactiveLimit.step = 1000, minLimitStep
+// runSaturatedPeriods ends count periods in which q has started all that its limit allows, and a fifth of those traces have ended.
+func runSaturatedPeriods(q *startQueue, count int, roundTrip time.Duration) {
 	q.waitingCount.Store(1)
-	endPeriods := func(count int, roundTrip time.Duration) {
-		for range count {
-			q.hasCaughtUp = true
-			q.endPeriod(roundTrip, q.interactiveLimit.count)
+	for range count {
+		q.hasCaughtUp, q.enteredCount = true, q.limit.count+q.limit.count/5
+		q.endPeriod(roundTrip, q.limit.count)
+	}
+}
+
+func TestLastingNetworkDelayIsNoCongestion(t *testing.T) {
+	q := &startQueue{limit: runningLimit{count: 1000}}
+	runSaturatedPeriods(q, 1, 10*time.Millisecond)
+	if runSaturatedPeriods(q, baselinePeriodCount-1, time.Second); q.limit.count >= 500 {
+		t.Errorf("limit = %d after a rise of the round trip, expected less than 500", q.limit.count)
+	}
+	if runSaturatedPeriods(q, 2*baselinePeriodCount, time.Second); q.limit.count <= 1000 {
+		t.Errorf("limit = %d after a lasting delay, expected more than 1000", q.limit.count)
+	}
+}
+
+// Each trace needs one unit of the collector's work, markingPeriodCount periods after its start.
+func TestFloodKeepsTheCollectorBusyAndItsBacklogShort(t *testing.T) {
+	const capacity, settlingCount, measuredCount = 300, 300, 300
+	for _, markingPeriodCount := range []int{1, 4, 15} {
+		q := &startQueue{limit: runningLimit{count: 2 * capacity * markingPeriodCount}}
+		q.waitingCount.Store(1)
+		startCounts, runningCount, backlogCount := make([]int, markingPeriodCount), 0, 0
+		endedSum, backlogSum := 0, 0
+		for period := range settlingCount + measuredCount {
+			slot := &startCounts[period%markingPeriodCount]
+			endedCount := min(capacity, backlogCount+*slot)
+			backlogCount, runningCount = backlogCount+*slot-endedCount, runningCount-endedCount
+			*slot = max(0, q.limit.count-runningCount)
+			runningCount, q.enteredCount = runningCount+*slot, q.enteredCount+*slot
+			q.hasCaughtUp = fleetSamplePeriod*time.Duration(backlogCount)/capacity < maxQueueingDelay
+			if q.endPeriod(0, runningCount); period >= settlingCount {
+				endedSum, backlogSum = endedSum+endedCount, backlogSum+backlogCount
+			}
 		}
-	}
-	endPeriods(1, 10*time.Millisecond)
-	if endPeriods(baselinePeriodCount-1, time.Second); q.interactiveLimit.count >= 500 {
-		t.Errorf("limit = %d after a rise of the round trip, expected less than 500", q.interactiveLimit.count)
-	}
-	if endPeriods(2*baselinePeriodCount, time.Second); q.interactiveLimit.count <= 1000 {
-		t.Errorf("limit = %d after a lasting delay, expected more than 1000", q.interactiveLimit.count)
+		if 100*endedSum < 90*capacity*measuredCount || backlogSum > 2*capacity*measuredCount {
+			t.Errorf("marking for %d periods: %d traces end and %d wait in a mean period, expected at least 90%% of %d and at most twice that",
+				markingPeriodCount, endedSum/measuredCount, backlogSum/measuredCount, capacity)
+		}
 	}
 }

@@ -12,11 +12,11 @@ import (
 // A running trace costs its collector and its switches CPU time in every second, and runs for longer when they are late.
 // Starting every trace at once therefore lowers the throughput of an overloaded system. See journal/overload-collapse.md.
 const (
-	// A period is congested if the event loop never caught up, or if the fleet's round trip exceeds the least of the latest
+	// A period is congested if the event loop always had work for maxQueueingDelay left, or if the fleet's round trip exceeds the least of the latest
 	// baselinePeriodCount by maxQueueingDelay. A delay that lasts for all of those is the network's own.
 	maxQueueingDelay    = 300 * time.Millisecond
 	baselinePeriodCount = 30
-	// From minCongestedCount congested periods in a row, each lowers the limits. Each other period in which traces wait raises them.
+	// From minCongestedCount congested periods in a row, each lowers the limit. Each other period in which traces wait raises it.
 	minCongestedCount = 2
 	// A trace starts at the latest when its window and startMargin remain until its deadline.
 	startMargin = time.Minute
@@ -24,8 +24,10 @@ const (
 
 // startQueue holds new traces back while the collector or its switches are overloaded.
 type startQueue struct {
-	// interactiveLimit applies to the running interactive traces, and batchLimit to all that run. Dormant ones do not count.
-	interactiveLimit, batchLimit runningLimit
+	// limit applies to the running interactive traces for the start of one, and otherwise to all. Dormant ones do not count.
+	limit runningLimit
+	// enteredCount is the traces that ran at the beginning of the period, or have started since.
+	enteredCount int
 	// waiting is in the order of assignment within each class. An entry is outdated unless its isQueued is set.
 	waiting      classqueue.Queue[assignedTrace]
 	waitingCount atomic.Int64
@@ -34,37 +36,31 @@ type startQueue struct {
 
 	recentRoundTrips []time.Duration
 	congestedCount   int
-	// hasCaughtUp is set if an iteration of this period has left no work.
+	// hasCaughtUp is set if an iteration of this period has left no input, and work for less than maxQueueingDelay.
 	hasCaughtUp bool
 }
 
-func (q *startQueue) initialize() {
-	q.interactiveLimit.maxStep, q.batchLimit.maxStep = minLimitStep, maxBatchLimitStep
-	q.interactiveLimit.reset(0)
-	q.batchLimit.reset(0)
-}
-
-// endPeriod adjusts the limits. roundTrip is the fleet's, or 0 if too few switches have answered.
+// endPeriod adjusts the limit. roundTrip is the fleet's, or 0 if too few switches have answered.
 func (q *startQueue) endPeriod(roundTrip time.Duration, runningCount int) {
-	isCongested := !q.hasCaughtUp
+	var delay time.Duration
 	if roundTrip > 0 {
 		q.recentRoundTrips = append(q.recentRoundTrips[max(0, len(q.recentRoundTrips)+1-baselinePeriodCount):], roundTrip)
-		isCongested = isCongested || roundTrip > slices.Min(q.recentRoundTrips)+maxQueueingDelay
+		delay = roundTrip - slices.Min(q.recentRoundTrips)
 	}
+	isCongested := !q.hasCaughtUp || delay > maxQueueingDelay
 	q.hasCaughtUp = false
 	if q.congestedCount++; !isCongested {
 		q.congestedCount = 0
 	}
-	for _, limit := range []*runningLimit{&q.interactiveLimit, &q.batchLimit} {
-		switch {
-		case q.congestedCount >= minCongestedCount:
-			limit.lower(runningCount)
-		case isCongested:
-		case q.waitingCount.Load() == 0:
-			limit.reset(runningCount)
-		default:
-			limit.raise(runningCount)
-		}
+	endedCount := max(0, q.enteredCount-runningCount)
+	switch q.enteredCount = runningCount; {
+	case q.congestedCount >= minCongestedCount:
+		q.limit.lower(runningCount, endedCount, delay)
+	case isCongested:
+	case q.waitingCount.Load() == 0:
+		q.limit.reset(runningCount)
+	default:
+		q.limit.raise(runningCount, endedCount)
 	}
 }
 
@@ -82,9 +78,9 @@ func (e *Engine) MeasureQueue() (queuedCount int, age time.Duration) {
 // hasRoomFor reports whether the limit allows trace to start.
 func (e *Engine) hasRoomFor(trace *assignedTrace) bool {
 	if trace.plan.GetIsBatch() {
-		return e.countActiveTraces() < e.startQueue.batchLimit.count
+		return e.countActiveTraces() < e.startQueue.limit.count
 	}
-	return e.interactiveCount-e.dormant.interactiveCount < e.startQueue.interactiveLimit.count
+	return e.interactiveCount-e.dormant.interactiveCount < e.startQueue.limit.count
 }
 
 // countActiveTraces returns the running traces that are not dormant.
@@ -116,6 +112,9 @@ func (e *Engine) startQueuedTrace(trace *assignedTrace) {
 		trace.servedPeriods = append(slices.Clip(trace.servedPeriods), &pb.Interval{Start: int64(trace.queueTime), End: int64(e.config.Now())})
 	}
 	e.startQueue.remove(trace)
+	if !trace.state.GetDecided() {
+		e.startQueue.enteredCount++
+	}
 	trace.driver = startDriver(e, trace)
 }
 

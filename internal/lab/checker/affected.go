@@ -82,17 +82,21 @@ func (c *traceCheck) listOwners() (owners []string) {
 }
 
 // hadStarvedNode reports whether a controller, or a collector that drove the trace, waited for a processor for half of period,
-// which may be nil. That happens without a fault on an overloaded machine.
+// which may be nil, and for longer than it ran. That happens without a fault on an overloaded machine.
 func (c *traceCheck) hadStarvedNode(period *pb.Period) bool {
 	span, owners := c.convertPeriod(period, 0), c.listOwners()
 	minWait := (period.GetEnd().AsDuration() - period.GetStart().AsDuration()) / 2
-	previous, waits := map[string]history.Usage{}, map[string]float64{}
+	previous, waits, runTimes := map[string]history.Usage{}, map[string]float64{}, map[string]float64{}
 	for _, usage := range c.index.Usage {
 		earlier, found := previous[usage.Node]
 		if previous[usage.Node] = usage; !found || !span.Overlaps(earlier.Time, usage.Time) || usage.Role == history.Collector && !slices.Contains(owners, usage.Node) {
 			continue
 		}
-		if waits[usage.Node] += max(0, usage.CPUWaitSeconds-earlier.CPUWaitSeconds); minWait > 0 && waits[usage.Node] >= minWait.Seconds() {
+		waits[usage.Node] += max(0, usage.CPUWaitSeconds-earlier.CPUWaitSeconds)
+		runTimes[usage.Node] += max(0, usage.CPUSeconds-earlier.CPUSeconds)
+	}
+	for node, wait := range waits {
+		if minWait > 0 && wait >= minWait.Seconds() && wait > runTimes[node] {
 			return true
 		}
 	}

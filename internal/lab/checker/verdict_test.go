@@ -245,6 +245,10 @@ func TestCheckJudgesReasons(t *testing.T) {
 		}, "is untrue"},
 		{"tracer_unavailable while a controller is starved", delivered, func(f *fixture) { f.citeOutage(history.Controller, 4, 2) }, ""},
 		{"tracer_unavailable while a controller waits briefly", delivered, func(f *fixture) { f.citeOutage(history.Controller, 4, 1) }, "is untrue"},
+		{"tracer_unavailable while a controller mostly runs", delivered, func(f *fixture) {
+			f.citeOutage(history.Controller, 4, 2)
+			f.Usage[1].CPUSeconds = 10
+		}, "is untrue"},
 		{"tracer_unavailable before a controller is starved", delivered, func(f *fixture) { f.citeOutage(history.Controller, 20, 2) }, "is untrue"},
 		{"tracer_unavailable while another trace's collector is starved", delivered, func(f *fixture) { f.citeOutage(history.Collector, 4, 2) }, "is untrue"},
 		{"records_incomplete after an incomplete claim", delivered, func(f *fixture) {
