@@ -97,6 +97,7 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 		if err != nil {
 			return store.NewTrace{}, err
 		}
+		defer current.BorrowBuffers()()
 		current.RestrictToTenants(caller.Tenants)
 		return limits.resolveRequest(ctx, current, proto.CloneOf(request), selector)
 	}

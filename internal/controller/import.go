@@ -58,7 +58,7 @@ func (c *Controller) importEntries(ctx context.Context, stream *connect.ClientSt
 	if err := c.store.CheckReady(readyContext); err != nil {
 		return nil, err
 	}
-	builder := table.NewBuilder()
+	builder := c.store.NewBuilder()
 	defer builder.Close()
 	received := &receivedImport{buckets: &table.Buckets{}, isReplaced: map[string]bool{}}
 	entryCount := 0

@@ -30,6 +30,22 @@ func Verify(claimed *pb.Verdict, evidence *pb.Evidence) error {
 	return err
 }
 
+// VerifyEncoded is Verify for the encoding of a verdict, which it returns decoded. If that is the encoding of the computed
+// verdict, as it is from the same release, it needs no decoding.
+func VerifyEncoded(encoded []byte, evidence *pb.Evidence) (*pb.Verdict, error) {
+	if fact.ExactVerdicts.AppliesTo(evidence.GetFormatVersion()) && validateEvidence(evidence) == nil {
+		computed := Build(proof.Analyze(evidence))
+		if computedBytes, err := proto.Marshal(computed); err == nil && string(computedBytes) == string(encoded) {
+			return computed, nil
+		}
+	}
+	claimed := &pb.Verdict{}
+	if err := proto.Unmarshal(encoded, claimed); err != nil {
+		return nil, err
+	}
+	return claimed, Verify(claimed, evidence)
+}
+
 // VerifyPremises is Verify for a stored verdict of any release. It returns the premises that evidence is too old to
 // record. Such evidence must prove each packet that the verdict calls lost, by all other premises.
 func VerifyPremises(claimed *pb.Verdict, evidence *pb.Evidence) (unrecorded []proof.PremiseName, err error) {
@@ -41,20 +57,13 @@ func VerifyPremises(claimed *pb.Verdict, evidence *pb.Evidence) (unrecorded []pr
 	if !analysis.Applies(fact.ExactVerdicts) {
 		return listUnrecordedPremises(analysis, claimed), checkFormat2Verdict(analysis, claimed, computed)
 	}
-	if haveSameEncoding(claimed, computed) || proto.Equal(claimed, computed) {
+	if proto.Equal(claimed, computed) {
 		return nil, nil
 	}
 	if claimedText, computedText := describeOutcome(claimed), describeOutcome(computed); claimedText != computedText {
 		return nil, fmt.Errorf("%w: the verdict says %s, the evidence gives %s", ErrUnsupported, claimedText, computedText)
 	}
 	return nil, fmt.Errorf("%w: both give %s, but the counts, the path or other details differ", ErrUnsupported, describeOutcome(computed))
-}
-
-// haveSameEncoding implies proto.Equal, which takes twice the time.
-func haveSameEncoding(left, right *pb.Verdict) bool {
-	leftBytes, leftErr := proto.Marshal(left)
-	rightBytes, rightErr := proto.Marshal(right)
-	return leftErr == nil && rightErr == nil && string(leftBytes) == string(rightBytes)
 }
 
 // CountUnusedIDs returns, for each grant of evidence, how many of its last IDs are proven unused.

@@ -141,7 +141,9 @@ func (p *controllerProcess) newAPIHandler() http.Handler {
 		if path := request.URL.Path; path != hoptracev1connect.InventoryServiceImportInventoryProcedure && path != hoptracev1connect.AdminServiceRestoreProcedure {
 			request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBodyBytes)
 		}
-		growStack(0)
+		if request.URL.Path != hoptracev1connect.TraceServiceGetTraceProcedure { // Thousands of those wait, and need half as much until then.
+			growStack(0)
+		}
 		request = auth.WithSource(request)
 		switch services := p.services.Load(); {
 		case services != nil && p.checkSplit() == nil:

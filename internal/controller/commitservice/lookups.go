@@ -59,6 +59,7 @@ func (c *session) startNICLookup(tag mark.Tag) {
 		}) {
 			return last.answer, nil
 		}
+		defer current.BorrowBuffers()()
 		current.RestrictToTenants([]string{tenant})
 		located := &locatedNICs{current.Version(), &pb.ControllerMessage{}}
 		for _, origin := range origins {
@@ -102,6 +103,7 @@ func (c *session) startOwnerLookup(lookup *pb.OwnerLookup) {
 		if err != nil {
 			return nil, err
 		}
+		defer view.BorrowBuffers()()
 		for _, entry := range lookup.GetEntries() {
 			address, err := netip.ParseAddr(entry.GetAddress())
 			if err != nil {

@@ -83,7 +83,7 @@ func (c *session) startCommits(requests []*pb.Commit) {
 // startCommit checks request and queues its write. The watch then carries the new version to the collector.
 func (c *session) startCommit(request *pb.Commit) {
 	s, byteCount := c.service, len(request.GetUpdate())
-	proposal := store.Proposal{Tag: mark.Tag(request.GetTag()), Update: &pb.TraceUpdate{}, WriteID: request.GetWriteId()}
+	proposal := store.Proposal{Tag: mark.Tag(request.GetTag()), WriteID: request.GetWriteId()}
 	s.mutex.Lock()
 	if c.subscription.BeginCommit(request, s.getTraceLocked(proposal.Tag)) {
 		proposal.Previous, proposal.Time = s.traces[proposal.Tag].stored, s.getTimeLocked()
@@ -100,10 +100,8 @@ func (c *session) startCommit(request *pb.Commit) {
 			c.failCommit(request, err)
 		}
 	}
-	err := decodeUpdate(request.GetUpdate(), proposal.Update)
-	if request.Update = nil; err == nil { // handleResult keeps request until the write has ended.
-		err = s.checkProposal(proposal)
-	}
+	err := s.decodeProposal(request.GetUpdate(), &proposal)
+	request.Update = nil // handleResult keeps request until the write has ended.
 	if err != nil {
 		handleResult(err)
 		return
@@ -111,10 +109,14 @@ func (c *session) startCommit(request *pb.Commit) {
 	s.config.Store.SubmitUpdate(c.ctx, proposal, handleResult)
 }
 
-// checkProposal applies the rules that the store does not.
-func (s *Service) checkProposal(proposal store.Proposal) error {
+// decodeProposal completes proposal with the encoded update, and applies the rules that the store does not.
+func (s *Service) decodeProposal(encoded []byte, proposal *store.Proposal) (err error) {
+	if err := checkUpdateSize(encoded); err != nil {
+		return err
+	}
 	plan, previous := proposal.Previous.GetPlan(), proposal.Previous.State.Decode()
-	if err := commit.CheckEvidence(plan, previous, proposal.Update); err != nil {
+	proposal.PreviousState = previous
+	if proposal.Update, proposal.Encodings, err = commit.DecodeChecked(plan, previous, encoded); err != nil {
 		return err
 	}
 	return commit.CheckReceipts(plan, previous, proposal.Update, s.config.Credentials.VerifyAgentMessage)

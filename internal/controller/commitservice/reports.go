@@ -80,12 +80,12 @@ func (c *session) releaseBytes(byteCount int) {
 	}
 }
 
-// decodeUpdate refuses an update that would take more than maxDecodedUpdateBytes.
-func decodeUpdate(encoded []byte, update *pb.TraceUpdate) error {
+// checkUpdateSize refuses an update that would take more than maxDecodedUpdateBytes.
+func checkUpdateSize(encoded []byte) error {
 	if len(encoded)*maxGrowthFactor > maxDecodedUpdateBytes {
-		if growth := rpclimit.EstimateDecodedBytes(encoded, update.ProtoReflect().Descriptor()); growth > maxDecodedUpdateBytes {
+		if growth := rpclimit.EstimateDecodedBytes(encoded, (*pb.TraceUpdate)(nil).ProtoReflect().Descriptor()); growth > maxDecodedUpdateBytes {
 			return fmt.Errorf("the update takes %d bytes when decoded, expected at most %d", growth, maxDecodedUpdateBytes)
 		}
 	}
-	return proto.Unmarshal(encoded, update)
+	return nil
 }

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"golang.org/x/sync/semaphore"
-
-	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 func TestMessagesThatGrowWhenDecodedAreRefused(t *testing.T) {
@@ -18,7 +16,7 @@ func TestMessagesThatGrowWhenDecodedAreRefused(t *testing.T) {
 	c := &session{ctx: t.Context(), budget: semaphore.NewWeighted(reportBudgetBytes)}
 	emptyCommits := encodeEmptyMessages(3, 1<<20)
 	_, reportErr := c.readReport(bufio.NewReader(bytes.NewReader(append(binary.AppendUvarint(nil, uint64(len(emptyCommits))), emptyCommits...))))
-	for _, err := range []error{reportErr, decodeUpdate(encodeEmptyMessages(4, 4<<20), &pb.TraceUpdate{})} {
+	for _, err := range []error{reportErr, checkUpdateSize(encodeEmptyMessages(4, 4<<20))} {
 		if err == nil || !strings.Contains(err.Error(), "when decoded") {
 			t.Errorf("error = %v, expected one about the decoded size", err)
 		}

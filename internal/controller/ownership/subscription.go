@@ -5,12 +5,13 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/curiocloud/hoptrace/internal/verdict/commit"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
+
+// assignmentOverheadBytes is about the size of an assignment without its plan and its state.
+const assignmentOverheadBytes = 40
 
 // Trace is one stored version of an active trace.
 type Trace struct {
@@ -123,7 +124,7 @@ func (s *Subscription) TakeChanges(message *pb.ControllerMessage, maxByteCount i
 			}
 			s.held[tag] = heldTrace{version: trace.Version, writeID: trace.WriteID}
 			message.Assignments = append(message.Assignments, assignment)
-			byteCount += proto.Size(assignment)
+			byteCount += assignmentOverheadBytes + len(assignment.GetPlan()) + trace.State.GetSize()
 		}
 	}
 }

@@ -24,7 +24,9 @@ func (a *Archive) CreateTrace(ctx context.Context, reserved store.ReservedTag, s
 			}
 			if known = own; known == nil && submission.Idempotency.KeyHash() != nil {
 				known = indexed.FindIdempotencyKey(submission.Idempotency.KeyHash())
-				damagedRequestCount = current.damagedRequestCount + indexed.CountDamagedRequests()
+				if !submission.Idempotency.IsUnused {
+					damagedRequestCount = current.damagedRequestCount + indexed.CountDamagedRequests()
+				}
 			}
 			return nil
 		}); err != nil {

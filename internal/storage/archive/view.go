@@ -27,6 +27,9 @@ import (
 // progressRetryDelay is needed because etcd ignores a progress request while a watch is catching up.
 const progressRetryDelay = 5 * time.Millisecond
 
+// traceTreeDegree is small because each entry of the log copies the nodes that it changes.
+const traceTreeDegree = 8
+
 // view is the manifest and a summary of the traces in etcd, at one revision. A published view is immutable.
 type view struct {
 	revision int64
@@ -87,8 +90,8 @@ func (f *follower) load(ctx context.Context, snapshot *store.Snapshot) error {
 	f.archive.view.set(nil) // After a restore, the revisions start again.
 	defer db.PinRevision(revision)()
 	f.next = view{
-		segments: &btree.Map[uint64, *pb.Segment]{}, traces: &btree.Map[uint64, *index.Summary]{}, finishedTags: &btree.Map[uint64, struct{}]{},
-		verdictTimes: &btree.Map[uint64, time.Time]{}, nodes: map[string]nodeReport{},
+		segments: &btree.Map[uint64, *pb.Segment]{}, traces: btree.NewMap[uint64, *index.Summary](traceTreeDegree), finishedTags: btree.NewMap[uint64, struct{}](traceTreeDegree),
+		verdictTimes: btree.NewMap[uint64, time.Time](traceTreeDegree), nodes: map[string]nodeReport{},
 	}
 	apply := func(entry *mvccpb.KeyValue) error {
 		// Without this value, a read could not tell whether the index has the traces that have left etcd.
@@ -230,10 +233,10 @@ func (f *follower) applyTrace(prefix string, tag uint64, value []byte, isDeleted
 		if !isKnown || running.HasVerdict {
 			return nil
 		}
-		var stored pb.StoredVerdict
+		var stored *pb.StoredVerdict
 		var encoded []byte
 		var verdict *pb.Verdict
-		if err = layout.DecodeMessage(value, &stored); err == nil {
+		if stored, err = layout.DecodeStoredVerdict(value); err == nil {
 			if encoded, err = layout.Decompress(stored.GetVerdict()); err == nil {
 				verdict, err = index.DecodeOutline(encoded)
 			}

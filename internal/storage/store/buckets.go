@@ -13,8 +13,12 @@ import (
 	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
 )
 
-// maxCachedBytes bounds the cached buckets of VMs and addresses. Those of 100,000 VMs fit.
-const maxCachedBytes = 12 << 20
+const (
+	// maxCachedBytes bounds the cached buckets of VMs and addresses. Those of 100,000 VMs fit.
+	maxCachedBytes = 12 << 20
+	// With more than maxCachedNICCount NICs, most lookups miss the cache.
+	maxCachedNICCount = 250_000
+)
 
 // bucketCache has the decompressed buckets as far as they were read, each of the latest version that was. Those of switches and
 // networks stay: every submission needs one of each, and a fleet's take a few megabytes.
@@ -58,6 +62,21 @@ type bucketSource struct {
 	generation uint64
 	revision   int64
 	version    InventoryVersion
+	// While isBorrowing is set, the buckets of VMs and addresses that are not cached go to buffers.
+	isBorrowing bool
+	buffers     []*layout.Buffer
+}
+
+// BorrowBuffers is for a short request that reads few VMs. If the inventory is too large for the cache, a bucket would be evicted before
+// its next use, so i reads into reusable memory instead. The caller must not use i after release. Decoded entries stay valid.
+func (i *Inventory) BorrowBuffers() (release func()) {
+	i.source.isBorrowing = i.Counts.NICCount > maxCachedNICCount
+	return func() {
+		for _, buffer := range i.source.buffers {
+			buffer.Release()
+		}
+		i.View, i.source = nil, nil
+	}
 }
 
 // ReadBuckets implements table.BucketSource.
@@ -80,10 +99,16 @@ func (b *bucketSource) ReadBuckets(ctx context.Context, ids ...table.BucketID) (
 		return nil, fmt.Errorf("read the inventory: %w", err)
 	}
 	for keyIndex, index := range uncachedIndexes {
-		if buckets[index], err = layout.Decompress(values[keyIndex]); err != nil {
+		if b.isBorrowing && ids[index] >= table.TopologyBucketCount {
+			buffer := layout.BorrowBuffer()
+			b.buffers = append(b.buffers, buffer)
+			buckets[index], err = buffer.Decompress(values[keyIndex])
+		} else if buckets[index], err = layout.Decompress(values[keyIndex]); err == nil {
+			b.store.buckets.addBucket(ids[index], &cachedBucket{buckets[index], b.version})
+		}
+		if err != nil {
 			return nil, err
 		}
-		b.store.buckets.addBucket(ids[index], &cachedBucket{buckets[index], b.version})
 	}
 	return buckets, nil
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// combiningWindow is how long the leader waits for the writes that other controllers have started at the same tick.
 	combiningWindow = 3 * time.Millisecond
+	// It stops waiting once a tick has as many batches as any of the last recentTickCount had.
+	recentTickCount = 8
 	// combinedWriteTimeout is far above relayTimeout, after which no sender waits.
 	combinedWriteTimeout = time.Second
 )
@@ -84,14 +86,40 @@ func listGuards(parts []*pb.WritePart) (conditions []clientv3.Cmp) {
 // combiner runs at etcd's leader. It turns the batches and heartbeats that all controllers start at one tick into one
 // proposal. The stored form is that of a single controller's writes. See journal/one-writer.md.
 type combiner struct {
-	mutex sync.Mutex // Guards open, and its parts and byteCount.
+	mutex sync.Mutex // Guards the fields below, and the parts and byteCount of open.
 	// open takes further parts. It may be nil.
-	open *combinedWrite
+	open   *combinedWrite
+	counts tickCounts
+}
+
+// tickCounts has the batches of the latest tick, and of the ticks before it that had any.
+type tickCounts struct {
+	tickTime     time.Time
+	batchCount   int
+	hasHeartbeat bool
+	recentCounts [recentTickCount]int
+}
+
+// addPart reports whether part, which arrives at now, is probably the last of its tick. The number of heartbeats is not known.
+func (c *tickCounts) addPart(now time.Time, part *pb.WritePart) (isLast bool) {
+	// The clock of a sender may be a little ahead.
+	if tickTime := kv.AlignTime(now.Add(combiningWindow), batchInterval); !tickTime.Equal(c.tickTime) {
+		copy(c.recentCounts[1:], c.recentCounts[:])
+		c.recentCounts[0], c.tickTime, c.batchCount, c.hasHeartbeat = c.batchCount, tickTime, 0, false
+	}
+	if len(part.GetCommands()) == 0 {
+		c.hasHeartbeat = true
+		return false
+	}
+	c.batchCount++
+	expectedCount := slices.Max(c.recentCounts[:])
+	return !c.hasHeartbeat && expectedCount > 1 && c.batchCount >= expectedCount
 }
 
 type combinedWrite struct {
 	parts     []*pb.WritePart
 	byteCount int
+	timer     *time.Timer
 	// done is closed when revision is set. That is 0 unless the parts are known to be stored.
 	done     chan struct{}
 	revision int64
@@ -102,16 +130,16 @@ type combinedWrite struct {
 func (s *Store) combinePart(ctx context.Context, part *pb.WritePart) (revision int64) {
 	c := &s.combiner
 	c.mutex.Lock()
-	isFirst := c.open == nil || c.open.byteCount+len(part.GetCommands()) > maxBatchBytes
-	if isFirst {
-		c.open = &combinedWrite{done: make(chan struct{})}
+	if c.open == nil || c.open.byteCount+len(part.GetCommands()) > maxBatchBytes {
+		opened := &combinedWrite{done: make(chan struct{})}
+		c.open, opened.timer = opened, time.AfterFunc(combiningWindow, func() { s.finishCombinedWrite(opened) })
 	}
 	combined := c.open
 	combined.parts, combined.byteCount = append(combined.parts, part), combined.byteCount+len(part.GetCommands())
-	c.mutex.Unlock()
-	if isFirst {
-		time.AfterFunc(combiningWindow, func() { s.finishCombinedWrite(combined) })
+	if c.counts.addPart(time.Now(), part) && combined.timer.Stop() {
+		combined.timer.Reset(0)
 	}
+	c.mutex.Unlock()
 	select {
 	case <-combined.done:
 		return combined.revision

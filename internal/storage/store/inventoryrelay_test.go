@@ -147,3 +147,18 @@ func TestMigrationRewritesOneBucketOnceTheClusterIsUpgraded(t *testing.T) {
 		}
 	}
 }
+
+func TestImportOmitsTheAddressesBySwitchOnceTheClusterIsUpgraded(t *testing.T) {
+	t.Parallel()
+	_, client := storetest.StartServer(t, storetest.NewConfig(t))
+	informed, other := storetest.Open(t, client), storetest.Open(t, client)
+	informed.OmitSwitchAddresses()
+	importFleet(t, other, 4)
+	wholeCount := countKeys(t, client, layout.BucketPrefix)
+	importFleet(t, informed, 4)
+	if addedCount := countKeys(t, client, layout.BucketPrefix) - wholeCount; addedCount != wholeCount-4 {
+		t.Errorf("the import has %d buckets, expected one fewer for each of 4 NICs than %d", addedCount, wholeCount)
+	}
+	// A controller that does not know yet removes a record that is absent.
+	requireNoError(t, other.UpdateInventory(t.Context(), &pb.InventoryEntries{Nics: []*pb.NIC{newFleetNIC(0, 1, 0)}}, nil))
+}

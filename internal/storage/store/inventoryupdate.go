@@ -70,6 +70,15 @@ func (s *Store) UpdateInventory(ctx context.Context, put, remove *pb.InventoryEn
 // OmitSwitchAddresses tells s that no controller of release 0.3.0 is left. Its next update stores that for all controllers.
 func (s *Store) OmitSwitchAddresses() { s.omitsSwitchAddresses.Store(true) }
 
+// NewBuilder returns the Builder for an import into s.
+func (s *Store) NewBuilder() *table.Builder {
+	builder := table.NewBuilder()
+	if s.omitsSwitchAddresses.Load() {
+		builder.OmitSwitchAddresses()
+	}
+	return builder
+}
+
 func (s *Store) waitForUpdate(update *inventoryUpdate) error {
 	select {
 	case err := <-update.result:

@@ -33,7 +33,7 @@ func importFleet(t *testing.T, s *store.Store, count int) {
 		entries.Networks = append(entries.Networks, &pb.Network{Id: fmt.Sprint("net-", index), Tenant: fmt.Sprint("tenant-", index)})
 		entries.Nics = append(entries.Nics, newFleetNIC(index, index, index))
 	}
-	builder := table.NewBuilder()
+	builder := s.NewBuilder()
 	defer builder.Close()
 	requireNoError(t, builder.AddEntries(entries))
 	buckets, counts, err := builder.Finish()
@@ -232,5 +232,34 @@ func TestCachesEqualAFreshReadAfterAnyChanges(t *testing.T) {
 			}
 		}
 		fresh.Close()
+	}
+}
+
+func TestEntriesOutliveTheBorrowedBuffersOfALargeInventory(t *testing.T) {
+	t.Parallel()
+	_, client := storetest.StartServer(t, storetest.NewConfig(t))
+	s := storetest.Open(t, client)
+	const count = 8
+	importFleet(t, s, count)
+	var found []*pb.NIC
+	for range 2 { // Two buckets are in use at once, and the next request reuses their memory.
+		for index := range count {
+			current, err := s.ReadInventory(t.Context())
+			requireNoError(t, err)
+			current.Counts.NICCount = 1 << 30
+			release := current.BorrowBuffers()
+			expected := newFleetNIC(index, index, index)
+			nics, err := current.FindNICs(t.Context(), expected.GetNetworkId(), netip.MustParseAddr(expected.GetAddresses()[0]))
+			requireNoError(t, err)
+			again, err := current.FindNICs(t.Context(), expected.GetNetworkId(), netip.MustParseAddr(expected.GetAddresses()[0]))
+			requireNoError(t, err)
+			release()
+			found = slices.Concat(found, nics, again)
+		}
+	}
+	for index := range 4 * count {
+		if expected := newFleetNIC(index/2%count, index/2%count, index/2%count); index >= len(found) || !proto.Equal(found[index], expected) {
+			t.Fatalf("NICs = %v, expected %v at index %d", found, expected, index)
+		}
 	}
 }

@@ -213,9 +213,9 @@ func (s *Store) buildRecord(ctx context.Context, source *recordSource, includeEv
 			lastLateKey = value.Key
 		}
 	}
-	stored := &pb.StoredVerdict{}
-	if layout.DecodeMessage(encodedVerdict, stored) != nil {
-		trace.Verdict, trace.IsDamaged, stored = encodedVerdict, true, nil
+	stored, err := layout.DecodeStoredVerdict(encodedVerdict)
+	if err != nil {
+		trace.Verdict, trace.IsDamaged = encodedVerdict, true
 	} else {
 		trace.VerdictTime, trace.Verdict = stored.GetVerdictTime(), decompressValue(stored.GetVerdict(), &trace.IsDamaged)
 		trace.RuleOwners = stored.GetRuleOwners()
@@ -230,7 +230,6 @@ func (s *Store) buildRecord(ctx context.Context, source *recordSource, includeEv
 	if !includeEvidence {
 		return record, nil
 	}
-	var err error
 	if record.Evidence, err = s.readEvidence(ctx, source, stored); err != nil || lastLateKey == nil {
 		return record, err
 	}

@@ -19,6 +19,7 @@ func (s *Store) findRuleOwners(ctx context.Context, change *traceChange) (owners
 	defer cancel()
 	current, err := s.ReadRecentInventory(readContext)
 	if err == nil {
+		defer current.BorrowBuffers()()
 		owners, err = ruleowner.Find(readContext, current.View, change.previous.GetPlan(), change.decided)
 	}
 	if err != nil && ctx.Err() == nil {

@@ -31,6 +31,9 @@ type Proposal struct {
 	// WriteID becomes ActiveTrace.WriteID, and Time the time of a verdict.
 	WriteID uint64
 	Time    time.Time
+	// PreviousState, the decoded Previous.State, and Encodings, those of Update, are optional and only save work.
+	PreviousState *pb.TraceState
+	Encodings     commit.Encodings
 }
 
 // SubmitUpdate applies proposal atomically if commit.Apply accepts it and the trace still has its previous version. It
@@ -147,7 +150,10 @@ func (c *traceChange) addValue(key string, value []byte) {
 
 func (s *Store) prepareChange(proposal Proposal) (*traceChange, error) {
 	previous, update := proposal.Previous, proposal.Update
-	state, err := commit.Apply(previous.GetPlan(), previous.State.Decode(), update)
+	if proposal.PreviousState == nil {
+		proposal.PreviousState = previous.State.Decode()
+	}
+	state, err := commit.Apply(previous.GetPlan(), proposal.PreviousState, update)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
 	}
@@ -158,8 +164,8 @@ func (s *Store) prepareChange(proposal Proposal) (*traceChange, error) {
 		return nil, err
 	}
 	if state.GetDecided() && !previous.State.GetDecided() {
-		verdict, verdictErr := layout.CompressMessage(update.GetVerdict())
-		evidence, evidenceErr := layout.CompressMessage(update.GetEvidence())
+		verdict, verdictErr := compressPart(update.GetVerdict(), proposal.Encodings.Verdict)
+		evidence, evidenceErr := compressPart(update.GetEvidence(), proposal.Encodings.Evidence)
 		if err := errors.Join(verdictErr, evidenceErr); err != nil {
 			return nil, fmt.Errorf("%w: verdict or evidence: %w", ErrInvalidUpdate, err)
 		}
@@ -178,6 +184,14 @@ func (s *Store) prepareChange(proposal Proposal) (*traceChange, error) {
 		change.addValue(layout.FormatLateKey(proposal.Tag, change.update.AttachmentCount, change.update.LateRecordCount), compressed)
 	}
 	return change, nil
+}
+
+// compressPart is layout.CompressMessage for a message whose encoding is known, unless encoded is nil.
+func compressPart(message proto.Message, encoded []byte) ([]byte, error) {
+	if encoded == nil {
+		return layout.CompressMessage(message)
+	}
+	return layout.CompressEncoded(encoded), nil
 }
 
 func newUpdateWrite(update *pb.StoredUpdate, priority priority) (*write, error) {

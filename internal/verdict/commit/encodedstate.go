@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/util/protofield"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -24,10 +25,12 @@ func newEncodedState(state *pb.TraceState, encoded []byte) EncodedState {
 	}
 }
 
-// ParseState returns an error unless encoded, which it keeps, is a pb.TraceState.
+var outlineNumbers = protofield.GetNumbers((*pb.TraceState)(nil), "added_driver_names", "requested_end", "decided", "needs_second_driver")
+
+// ParseState keeps encoded, which must be the encoding of a pb.TraceState. It decodes only the fields of EncodedState.
 func ParseState(encoded []byte) (EncodedState, error) {
 	var state pb.TraceState
-	if err := proto.Unmarshal(encoded, &state); err != nil {
+	if err := protofield.UnmarshalSelected(encoded, &state, outlineNumbers); err != nil {
 		return EncodedState{}, err
 	}
 	return newEncodedState(&state, encoded), nil
@@ -50,6 +53,9 @@ func (s EncodedState) Decode() *pb.TraceState {
 	}
 	return state
 }
+
+// GetSize returns the size of the encoding.
+func (s EncodedState) GetSize() int { return len(s.encoded) }
 
 // GetDecided returns TraceState.decided.
 func (s EncodedState) GetDecided() bool { return s.isDecided }

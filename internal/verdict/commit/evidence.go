@@ -15,7 +15,11 @@ import (
 // CheckEvidence returns an error unless the evidence of update belongs to the trace, gives its verdict, and proves that
 // the packet IDs which it takes out of stored grants are unused. A verdict for a trace that has one is not checked, because
 // it is not stored.
-func CheckEvidence(plan *pb.TracePlan, previous *pb.TraceState, update *pb.TraceUpdate) (err error) {
+func CheckEvidence(plan *pb.TracePlan, previous *pb.TraceState, update *pb.TraceUpdate) error {
+	return checkEvidence(plan, previous, update, func() error { return verdict.Verify(update.GetVerdict(), update.GetEvidence()) })
+}
+
+func checkEvidence(plan *pb.TracePlan, previous *pb.TraceState, update *pb.TraceUpdate, verifyVerdict func() error) (err error) {
 	returnedCounts, isDeciding := countReturnedIDs(previous.GetGrants(), update.GetState().GetGrants()), update.GetVerdict() != nil && !previous.GetDecided()
 	switch {
 	case returnedCounts == nil && !isDeciding:
@@ -47,7 +51,7 @@ func CheckEvidence(plan *pb.TracePlan, previous *pb.TraceState, update *pb.Trace
 		}
 	}()
 	if isDeciding {
-		return verdict.Verify(update.GetVerdict(), evidence)
+		return verifyVerdict()
 	}
 	unusedCounts, err := verdict.CountUnusedIDs(evidence)
 	for index, unusedCount := range unusedCounts {

@@ -35,6 +35,7 @@ type Builder struct {
 	scratch []byte
 	// switchScopeBytes is the size of the records under switchScopePrefix, which does not count towards maxTotalBytes.
 	switchScopeBytes int
+	omitsSwitchScope bool
 }
 
 // NewBuilder returns an empty Builder. The caller must call Close.
@@ -43,6 +44,9 @@ func NewBuilder() *Builder {
 	checker.SkipDuplicateNICs()
 	return &Builder{checker: checker, buckets: &Buckets{maxBufferedBytes: defaultMaxBufferedBytes}}
 }
+
+// OmitSwitchAddresses leaves out the records under switchScopePrefix, which are a fifth of a stored inventory. It must precede AddEntries.
+func (b *Builder) OmitSwitchAddresses() { b.omitsSwitchScope = true }
 
 // Close frees the temporary file of the buckets, which cannot be read afterwards.
 func (b *Builder) Close() {
@@ -126,9 +130,11 @@ func (b *Builder) countVMs() (*Buckets, Counts, error) {
 
 func (b *Builder) addNIC(entry *pb.NIC) error {
 	b.counts.NICCount++
-	b.switchScopeBytes += len(entry.GetAddresses()) * addressRecordBytes
+	if !b.omitsSwitchScope {
+		b.switchScopeBytes += len(entry.GetAddresses()) * addressRecordBytes
+	}
 	vmBucket := vmTable.locateKey(entry.GetVm())
-	for key := range iterateAddressKeys(entry, false) {
+	for key := range iterateAddressKeys(entry, b.omitsSwitchScope) {
 		if err := b.addRecord(key.bucket, entry.GetVm(), string(key.fingerprint[:]), encodeBucketID(vmBucket)); err != nil {
 			return err
 		}

@@ -5,7 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
+	"github.com/curiocloud/hoptrace/internal/util/protofield"
 	"github.com/curiocloud/hoptrace/internal/verdict/commit"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -29,12 +32,19 @@ type ActiveTrace struct {
 	cachedPlan *atomic.Pointer[pb.TracePlan]
 }
 
-func newActiveTrace(stored *pb.StoredActiveTrace, version int64, writeID uint64) (*ActiveTrace, error) {
+var planTimeNumbers = protofield.GetNumbers((*pb.TracePlan)(nil), "submit_time", "deadline")
+
+// decodePlanTimes is for a plan in the log, whose entries have two checksums. A key of an early release may have none.
+func decodePlanTimes(encoded []byte, plan proto.Message) error {
+	return protofield.UnmarshalSelected(encoded, plan, planTimeNumbers)
+}
+
+func newActiveTrace(stored *pb.StoredActiveTrace, version int64, writeID uint64, decodePlan func([]byte, proto.Message) error) (*ActiveTrace, error) {
 	if stored == nil {
 		return nil, errors.New("the active trace is missing")
 	}
 	var plan pb.TracePlan
-	if err := layout.DecodeMessage(stored.GetPlan(), &plan); err != nil {
+	if err := decodePlan(stored.GetPlan(), &plan); err != nil {
 		return nil, err
 	}
 	trace := &ActiveTrace{
@@ -72,7 +82,7 @@ func (a *ActiveTrace) GetPlan() *pb.TracePlan {
 
 func (a *ActiveTrace) decodePlan() *pb.TracePlan {
 	plan := &pb.TracePlan{}
-	_ = layout.DecodeMessage(a.EncodedPlan, plan) // newActiveTrace has decoded it.
+	_ = layout.DecodeMessage(a.EncodedPlan, plan) // It is valid.
 	return plan
 }
 

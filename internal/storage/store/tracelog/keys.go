@@ -24,10 +24,10 @@ func (t *Table) LoadKey(stored *mvccpb.KeyValue) (err error) {
 		var active *pb.StoredActiveTrace
 		var loaded *ActiveTrace
 		if active, err = value.Decode(); err == nil {
-			loaded, err = newActiveTrace(active, value.GetVersion(), value.GetWriteID())
+			loaded, err = newActiveTrace(active, value.GetVersion(), value.GetWriteID(), layout.DecodeMessage)
 		}
 		if err != nil { // Other members may have it intact, so it must not count as finished.
-			loaded, _ = newActiveTrace(&pb.StoredActiveTrace{}, value.GetVersion(), 0)
+			loaded, _ = newActiveTrace(&pb.StoredActiveTrace{}, value.GetVersion(), 0, layout.DecodeMessage)
 		}
 		t.setActive(trace, loaded)
 		trace.storedVersion, trace.WriteID = trace.Active.Version, trace.Active.WriteID

@@ -183,7 +183,9 @@ type Entry struct {
 // DecodeEntry returns an Entry without commands, and the error, if stored is damaged.
 func DecodeEntry(stored *mvccpb.KeyValue) (Entry, error) {
 	var batch pb.StoredBatch
-	encoded, err := layout.Decompress(stored.Value)
+	buffer := layout.BorrowBuffer()
+	defer buffer.Release()
+	encoded, err := buffer.Decompress(stored.Value)
 	if err == nil {
 		err = layout.DecodeMessage(encoded, &batch)
 	}
@@ -268,7 +270,7 @@ func (t *Table) setHash(tag mark.Tag, trace *Trace, hash []byte) {
 func (t *Table) applyCreation(changes []Change, applied *appliedEntry, creation *pb.StoredCreation) []Change {
 	tag := mark.Tag(creation.GetTag())
 	if t.traces[tag] == nil {
-		active, _ := newActiveTrace(creation.GetActive(), 1, creation.GetWriteId()) // Without a valid plan, it is archived as damaged.
+		active, _ := newActiveTrace(creation.GetActive(), 1, creation.GetWriteId(), decodePlanTimes) // Without a valid plan, it is archived as damaged.
 		t.traces[tag] = &Trace{
 			WriteID: creation.GetWriteId(), activeRevision: applied.revision,
 			Values: []Value{{[]byte(layout.FormatTagKey(layout.TracePrefix, tag)), creation.GetTrace(), applied.revision}},
