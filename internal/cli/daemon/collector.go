@@ -56,7 +56,7 @@ func runCollector(ctx context.Context, node *node, options *collectorOptions) er
 	if err != nil {
 		return err
 	}
-	requestHugePages()
+	requestHugePages(collectorHugeHeapBytes)
 	service := collector.New(collector.Config{
 		Address: options.advertiseAddress, ControllerAddresses: controllerAddresses,
 		Credentials: node.credentials, Dialer: node.dialer, Logger: node.logger, Registerer: node.registry,

@@ -101,6 +101,7 @@ func newControllerProcess(options *controllerOptions, command *cobra.Command) (*
 // run stops the API first, then the services, then the store member, so that requests in progress
 // can finish.
 func (p *controllerProcess) run(ctx context.Context) error {
+	requestHugePages(controllerHugeHeapBytes)
 	group, ctx := errgroup.WithContext(ctx)
 	servicesContext, stopServices := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServices()

@@ -2,21 +2,24 @@ package daemon
 
 import (
 	"runtime/debug"
-	"sync"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
-// hugePageHeapBytes is the part of the heap for which huge pages are requested.
-const hugePageHeapBytes = 512 << 20
+// The parts of the heap for which huge pages are requested. The kernel refills them, so a controller's stays below the
+// peak of an import.
+const (
+	collectorHugeHeapBytes  = 512 << 20
+	controllerHugeHeapBytes = 192 << 20
+)
 
-// requestHugePages asks for transparent huge pages for the heap and the program. A node touches each trace rarely, so TLB
+// requestHugePages asks for transparent huge pages for heapBytes of the heap and for the program. A node touches each trace rarely, so TLB
 // misses take a tenth of its CPU time in a VM. A kernel without the feature refuses, which costs only that time. See
 // journal/collector-cpu.md.
-var requestHugePages = sync.OnceFunc(func() {
+func requestHugePages(heapBytes int) {
 	// The runtime keeps the mapping of a freed object, with its advice, and allocates from the lowest free address.
-	_ = unix.Madvise(make([]byte, hugePageHeapBytes), unix.MADV_HUGEPAGE)
+	_ = unix.Madvise(make([]byte, heapBytes), unix.MADV_HUGEPAGE)
 	debug.FreeOSMemory()
 	process, _ := procfs.Self()
 	mappings, _ := process.ProcMaps()
@@ -25,4 +28,4 @@ var requestHugePages = sync.OnceFunc(func() {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, mapping.StartAddr, mapping.EndAddr-mapping.StartAddr, unix.MADV_COLLAPSE)
 		}
 	}
-})
+}
