@@ -23,7 +23,7 @@ Each controller keeps the tags of the last 131,072 verdicts with their revisions
 Otherwise, as after a restart of that controller, it reads the archive from the position and then all decided traces in etcd. That skips nothing, because a verdict after the cursor was not archived at the cursor. It repeats those that
 were decided but not yet archived. So the stream is at least once.
 
-After a rollback of the store, revisions repeat, so the cursor has the number of vouches. After the rollback of an external etcd or a sole member, it is refused only while it is ahead of the store. `hoptrace batch` reads a trace by itself 10 s after its deadline, so it ends in that case too.
+After a rollback of the store, revisions repeat, so the cursor has the number of vouches. At first that number also rose when all members restarted, which ended every stream; a vouch now has a term step of its own. After the rollback of an external etcd or of all members together, it is refused only while it is ahead of the store. `hoptrace batch` reads a trace by itself 10 s after its deadline, so it ends in that case too.
 
 ## Results
 

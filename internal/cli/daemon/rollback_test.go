@@ -1,11 +1,54 @@
 package daemon_test
 
 import (
+	"context"
+	"crypto/tls"
 	"os"
+	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
+	"github.com/curiocloud/hoptrace/internal/cli/client"
+	"github.com/curiocloud/hoptrace/internal/security/pki"
 	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
+
+// resumeVerdictStream returns the resume_token of the first message after resumeToken.
+func (c *testCluster) resumeVerdictStream(resumeToken string) (nextToken string, err error) {
+	authority, err := pki.LoadAuthority(c.getPath("ca"))
+	testrequire.NoError(c.t, err)
+	api, err := client.New(client.Config{Servers: strings.Split(c.joinAddresses(7443), ","), TLS: &tls.Config{RootCAs: authority.Pool()}, Token: c.token})
+	testrequire.NoError(c.t, err)
+	defer api.Close()
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	defer cancel()
+	err = api.WatchVerdicts(ctx, &pb.WatchVerdictsRequest{ResumeToken: resumeToken}, func(message *pb.WatchVerdictsResponse) {
+		nextToken = message.GetResumeToken()
+		cancel()
+	})
+	if nextToken != "" {
+		return nextToken, nil
+	}
+	return "", err
+}
+
+func TestVerdictStreamResumesAfterAllControllersWereKilled(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	resumeToken, err := cluster.resumeVerdictStream("")
+	testrequire.NoError(t, err)
+	for _, controller := range cluster.controllers {
+		controller.kill()
+	}
+	for _, controller := range cluster.controllers {
+		controller.launchEmbedded()
+	}
+	waitUntilReady(cluster.controllers...)
+	_, err = cluster.resumeVerdictStream(resumeToken)
+	testrequire.NoError(t, err)
+}
 
 func TestNewTraceAfterAVouchGetsNoLostTracesID(t *testing.T) {
 	t.Parallel()
@@ -13,6 +56,8 @@ func TestNewTraceAfterAVouchGetsNoLostTracesID(t *testing.T) {
 	cluster.importInventory()
 	survivor := cluster.controllers[0]
 	cluster.run("inventory get vm-1 --server " + survivor.host + ":7443")
+	resumeToken, err := cluster.resumeVerdictStream("")
+	testrequire.NoError(t, err)
 	survivor.terminate()
 	lostID := cluster.submitTrace()
 	for _, controller := range cluster.controllers[1:] {
@@ -27,6 +72,9 @@ func TestNewTraceAfterAVouchGetsNoLostTracesID(t *testing.T) {
 	newID := cluster.submitTrace()
 	if newID == lostID {
 		t.Errorf("both traces have the ID %s", newID)
+	}
+	if _, err := cluster.resumeVerdictStream(resumeToken); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("error for a resume_token from before the vouch = %v, expected failed_precondition", err)
 	}
 	survivor.terminate()
 	survivor.launchEmbedded()

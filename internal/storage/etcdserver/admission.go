@@ -7,10 +7,14 @@ import (
 	"slices"
 )
 
-// VouchTermStep is what a member adds to its Raft term when it is vouched for, or when no member runs, so that all disks may
-// be old. Every leader that it helps to elect has such a term, so the response to each later write shows that the store may
-// have been rolled back.
-const VouchTermStep = 1 << 32
+// A member adds one of these steps to its Raft term if all disks may be old. Every leader that it helps to elect has such a
+// term, so the response to each later write shows that the store may have been rolled back.
+const (
+	// RestartTermStep is added when no member runs. No write is lost unless a majority of the disks were rolled back together.
+	RestartTermStep = 1 << 32
+	// VouchTermStep is added when the member is vouched for. It is a multiple of RestartTermStep.
+	VouchTermStep = 1 << 48
+)
 
 // absentTermMargin puts the starting term above that of an absent candidate, which may hold a forgotten vote. To gain one
 // term on every witness, a candidate needs an election timeout in which its pre-vote reaches one and its vote request none.
@@ -125,8 +129,10 @@ func decideAdmission(seen observation) (admission, error) {
 	if checkNoDataExists(seen) == nil {
 		return result, nil
 	}
-	if seen.isVouched || !slices.ContainsFunc(seen.peers, func(peer report) bool { return peer.IsRunning }) {
+	if seen.isVouched {
 		result.term += VouchTermStep
+	} else if !slices.ContainsFunc(seen.peers, func(peer report) bool { return peer.IsRunning }) {
+		result.term += RestartTermStep
 	}
 	// No other member can tell that a disk is from before the cluster grew.
 	if !hasOtherVoter(newest.Disk.Members, member.ID) {

@@ -130,14 +130,14 @@ func (s *Store) incrementTagCounter(ctx context.Context) (*clientv3.TxnResponse,
 		if err != nil {
 			return nil, err
 		}
-		stored, vouchCount := kv.GetKeyValue(response.Responses[3]), countVouches(response.Header)
+		stored, stepCount := kv.GetKeyValue(response.Responses[3]), countTermSteps(response.Header)
 		skip, err := layout.DecodeTagSkip(stored)
-		if err != nil || !needsSkip && vouchCount <= skip.VouchCount {
+		if err != nil || !needsSkip && stepCount <= skip.VouchCount {
 			return response, err
 		}
 		// If the comparison fails, another skip or a restore has had the same effect.
 		if _, err := s.Transact(ctx, kv.InteractiveWrite, clientv3.OpTxn(
-			[]clientv3.Cmp{kv.CompareUnchanged(layout.TagSkipKey, stored.GetModRevision())}, []clientv3.Op{clientv3.OpPut(layout.TagSkipKey, skip.Extend(vouchCount).Encode())}, nil,
+			[]clientv3.Cmp{kv.CompareUnchanged(layout.TagSkipKey, stored.GetModRevision())}, []clientv3.Op{clientv3.OpPut(layout.TagSkipKey, skip.Extend(stepCount).Encode())}, nil,
 		)); err != nil {
 			return nil, err
 		}

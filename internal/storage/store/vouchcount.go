@@ -8,9 +8,9 @@ import (
 	"github.com/curiocloud/hoptrace/internal/storage/etcdserver"
 )
 
-// countVouches returns how often an operator had vouched for the embedded members' disks by the response with header.
-func countVouches(header *etcdserverpb.ResponseHeader) uint64 {
-	return header.GetRaftTerm() / etcdserver.VouchTermStep
+// countTermSteps returns a number that has risen with each vouch, and each restart of all embedded members, before the response with header.
+func countTermSteps(header *etcdserverpb.ResponseHeader) uint64 {
+	return header.GetRaftTerm() / etcdserver.RestartTermStep
 }
 
 // ReadVouchCount is a linearizable read. Each vouch may have lost writes, whose revisions are then used again.
@@ -19,5 +19,5 @@ func (s *Store) ReadVouchCount(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return countVouches(response.Header), nil
+	return response.Header.GetRaftTerm() / etcdserver.VouchTermStep, nil
 }

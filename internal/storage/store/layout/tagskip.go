@@ -16,7 +16,7 @@ const randomSkipSpan = 1 << 42
 // TagSkip is the tags that the current lifetime leaves out, because a rolled-back store may have handed them out.
 type TagSkip struct {
 	TagCount mark.Tag
-	// VouchCount is the Raft term of the latest skip, divided by etcdserver.VouchTermStep.
+	// VouchCount is the Raft term of the latest skip, divided by etcdserver.RestartTermStep.
 	VouchCount uint64
 }
 
