@@ -103,7 +103,7 @@ func TestEarlyEndPolicyStopsOnlyForADenialWithoutAnotherFate(t *testing.T) {
 		policy := earlyEndPolicy{newTestModel(Config{})}
 		policy.state, policy.openSession("b").status = &pb.TraceState{}, &pb.HopStatus{SuspectsLoss: true, DeniesAllPackets: true}
 		test.prepare(&policy)
-		policy.endOnDenial()
+		policy.endOnDenial(false)
 		if hasStopped := policy.actions.Update.GetState().GetStopCause() == pb.EndCause_total_loss; hasStopped != test.expectedStop {
 			t.Errorf("%s: stopped = %t, expected %t", name, hasStopped, test.expectedStop)
 		}

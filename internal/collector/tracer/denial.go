@@ -10,8 +10,12 @@ import (
 // A rule that denies a whole connection needs no long sample. Marking stops on a status of the denying hop, so that records
 // are waited for only once. If those show any other fate, marking resumes.
 
+// minDeniedCount is the number of denials after which an agent sets denies_all_packets.
+const minDeniedCount = 16
+
 // endOnDenial stops the first sample of one connection once a hop denies all its packets, and no other hop has a sign of loss.
-func (p *earlyEndPolicy) endOnDenial() {
+// With the compact mark, that hop also counts the packets of other traces.
+func (p *earlyEndPolicy) endOnDenial(usesCompactMark bool) {
 	if !p.hasSession(func(s *session) bool { return s.status.GetDeniesAllPackets() }) {
 		return
 	}
@@ -19,9 +23,25 @@ func (p *earlyEndPolicy) endOnDenial() {
 	isOneConnection := !p.plan.GetProbe() && !p.isWildcard()
 	hasOtherFate := p.loss.hasDelivery || len(p.silentLinks) > 0 || p.analysis.hasMixedFates ||
 		p.hasSession(func(s *session) bool { return s.status.GetSuspectsLoss() && !s.status.GetDeniesAllPackets() })
-	if isFirstSample && isOneConnection && !hasOtherFate {
+	if isFirstSample && isOneConnection && !hasOtherFate && (!usesCompactMark || p.checkDeniedSampleSize()) {
 		p.proposeStop(pb.EndCause_total_loss)
 	}
+}
+
+// checkDeniedSampleSize reports whether a first hop has marked minDeniedCount packets. Otherwise it requests a status
+// for the time at which one can have.
+func (p *earlyEndPolicy) checkDeniedSampleSize() bool {
+	for _, o := range p.origins {
+		if o.isReply() || !o.isOpen() {
+			continue
+		}
+		markedCount := o.sampler.GetMarkedCount()
+		if markedCount >= minDeniedCount {
+			return true
+		}
+		o.session.pollStatus(max(timing.statusPollInterval, p.computeMarkingTime(minDeniedCount-markedCount)))
+	}
+	return false
 }
 
 // hasMixedFates reports whether the marked packets of the forward sample end at several sites, or the counts show that

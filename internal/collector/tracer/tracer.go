@@ -305,7 +305,7 @@ func (t *Tracer) drive() {
 	if t.phase == marking {
 		t.earlyEnds.endEarly()
 		t.links.countSilentLinks()
-		t.earlyEnds.endOnDenial()
+		t.earlyEnds.endOnDenial(t.compact.isUsed)
 		t.updatePacing()
 		t.balanceGateways()
 		t.samplers.paceOrigins()

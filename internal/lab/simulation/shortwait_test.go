@@ -93,3 +93,14 @@ func TestDenialWaitsForRecordsOnce(t *testing.T) {
 		t.Errorf("wait = %s, expected at most %s for 16 marks and one record delay of 800ms", wait, maxWait)
 	}
 }
+
+// The denying hop cannot tell the compact marks of one trace from those of another.
+func TestDenialsOfOtherTracesDoNotShortenASample(t *testing.T) {
+	hosts := strings.NewReplacer("switch_ids=a", "switch_ids=a link=vxlan", "switch_ids=b", "switch_ids=b deny_rule=deny-443").Replace(twoHosts)
+	outcome := runScriptText(t, "flow packets_per_second=100\n"+hosts+"trace tag=2 submit_time=9s packet_cap=300 marks_per_second=5 window=1m deadline=5m\n"+defaultSettingsTrace)
+	for index, trace := range outcome.History.Traces {
+		if result := trace.Final.GetVerdict().GetDirections()[0]; result.GetLostCount() < 16 || result.GetLostCount() >= 66 || len(outcome.Failures) > 0 {
+			t.Errorf("trace %d has %d denied marks and the failures %v, expected 16 to 65 and none", index, result.GetLostCount(), outcome.Failures)
+		}
+	}
+}
