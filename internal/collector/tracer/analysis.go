@@ -15,6 +15,8 @@ type analysisCache struct {
 	// change is the largest change of the evidence since.
 	change  evidenceChange
 	pending []pendingPremise
+	// unreachableSwitchIDs are those that a direction's cause would give as hop_unreachable, although no premise waits for them.
+	unreachableSwitchIDs []string
 	// usedCounts has, for each grant, how many of its first IDs may have been used.
 	usedCounts []uint32
 	earlyEnd   earlyEnd
@@ -153,6 +155,8 @@ func (a *evidenceAnalyzer) analyze(summary *proof.Prover) {
 		r.sampleCounts[sample.Direction] = uint32(sample.MarkedCount - min(sample.MarkedCount, sample.CountPackets(pb.Fate_discovery)))
 		if sample.Missing.State == fact.Pending {
 			r.addPending(&sample.Missing, false)
+		} else if sample.Missing.HasCause(fact.Unreachable) {
+			r.unreachableSwitchIDs = append(r.unreachableSwitchIDs, sample.Missing.SwitchID)
 		}
 		for index := range sample.Groups {
 			if group := &sample.Groups[index]; a.analyzeGroup(analysis, &sample, group) {

@@ -199,6 +199,12 @@ func (t *Tracer) isSettled() bool {
 	}) {
 		return false
 	}
+	// A switch that has answered may only be restarting. It is hop_unreachable once it is down, or at the deadline.
+	if t.hasSession(func(s *session) bool {
+		return s.epoch != nil && s.state == pb.ArmState_unreachable && !s.isDown && slices.Contains(r.unreachableSwitchIDs, s.switchID)
+	}) {
+		return false
+	}
 	if r.needsSighting {
 		return e.drainTime != unset && (!t.isSecondDriver() || t.now >= e.drainTime+timing.secondDriverEndDelay)
 	}

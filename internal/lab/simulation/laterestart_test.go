@@ -1,0 +1,22 @@
+package simulation
+
+import (
+	"testing"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// The first restart loses the report that the window has ended. The second closes the connection while the trace waits for records.
+func TestAgentThatRestartsAsTheTraceEndsIsNotCalledUnreachable(t *testing.T) {
+	const script = "settings seed=1 arm_ahead\nflow packets_per_second=50\n stage switch_ids=a\n stage switch_ids=r\n stage switch_ids=b\n" +
+		"trace tag=1 submit_time=8s packet_cap=300 marks_per_second=30 window=2s deadline=5m\n" +
+		"tracer-fault kind=hold_records id=hold start=8.5s end=11.2s\ntracer-fault kind=restart_agent id=first start=11.2s keeps_records\n" +
+		"tracer-fault kind=stop_agent id=second keeps_records start=12.1s "
+	for end, expectedReason := range map[string]pb.InconclusiveReason{
+		"end=13.1s": pb.InconclusiveReason_hop_restarted, "": pb.InconclusiveReason_hop_unreachable,
+	} {
+		if result, _ := runScript(t, script+end+"\n"); result.GetReason() != expectedReason {
+			t.Errorf("%q: reason = %s, expected %s", end, result.GetReason(), expectedReason)
+		}
+	}
+}
