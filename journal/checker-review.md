@@ -297,3 +297,30 @@ The same reviewer read every change to the checker, the reference tracer, the ge
 | The generator combines slow links with stripping (facfaa9). | Stricter. It still leaves out a slow link that also loses packets, and partial stripping on a lossy link or with protocol 1. |
 | `headroom` has its full load and two failures, and judges 5% of its traces (05571cb); `peak-outage` is new. | A harder load. Its gates speak for that share only. |
 | `TestOVN` no longer repeats a trace, and accepts an inconclusive one in a measured stall (239401e). | Stricter than the retry: the stall is measured outside the product, and excuses no loss or blame. |
+
+## Eighth review: 6a626d5a to f90c8cfe
+
+By a model that wrote none of the changes.
+
+| change | ruling |
+|---|---|
+| `hadPendingRule` accepted any refused rule, also one that was requested after the evidence was due (a174a47c). | **Too lenient,** and the commit gives no reason. Restored. |
+| A site with `unmarked_packet_count` is checked against the ledger's counts and a passed watermark. | Sound for the site and its count. It does not check that the hop was armed during the loss, and the audit skipped such sites altogether. The audit now recomputes them from the evidence. |
+| Records behind the compact mark are excused if their leave is not stored (`isAttributable`). | Unchanged for the 16-byte mark. **A blind spot remains:** a record that a compact receiver never handed over has no known trace, so a collector that never fetched it would pass. |
+| A link may be named for the switch that had taken over its address (`hasPeer`); a stripped mark may stand for a lost retransmission. | Justified: the evidence is checked at the named switch, and the link must have lost packets of the flow. |
+| `getGrantEpoch`, `RecordTimes`, `sample_end`, `compact_mark_unread`. | The ledger's truth for new features. Nothing earlier is excused. |
+| The excuses for protocol 1 in `wasStalled`, and for evidence of version 2, are gone. `use_offload` and `omit_compact_marks` excuse no sample. | Stricter. |
+| `omit_capabilities` replaces `use_protocol_1` in 23 schedules, `cases-counters` and the tests of links and standbys. | Every expectation is unchanged. |
+| `reset_ttl` in `cases`, `cases-waits` and `incident`. | It keeps those legs without a mark, with the same expectations. |
+| `open-vswitch` expects `hop_unreachable` at the VXLAN peer instead of `mark_lost`. | As exact. The peer has no agent, so the old reason was the more useful one. |
+| The audit accepts a denial after 16 marks, and `link_loss`. | **Too lenient:** also for a wildcard, for any early end, and `link_loss` without a link. Tightened. Its lower bound found [a bug](independent-check.md#fourth-check). |
+| `checkLinkIsNamed` in `deadstandby_test.go`. | It had lost the check of the outcome. Restored. The case of a partitioned standby turned from an expected failure into a documented limit. |
+| 13 more saved schedules are open bugs. | All are new files. No passing schedule was moved there. |
+| The limiter's tests. | As exact. The flood is now of a light tenant, and the bound of a heavy one is in `TestSubmissionLimitFollowsLatency`. |
+| The controller's heap test allocates 260 MiB a second instead of 250. | The input was moved to keep the result: 250 now gives 190 instead of 200. It tests a tuning table, which changed, and has three more rows. |
+| `TestInteractiveTraceIsAdvancedAndSentBeforeAFlood` iterates while there is work (25369fce). | The assertions on order are unchanged. The last one only shows that the flood is served. |
+| The Linux fixtures: a queue before which no buffer is split, a promiscuous interface, another silent drop, distinct packets. | Each keeps its case after the product learned to tell more. `TestCompactMarkFollowsOneSegmentOfEachBuffer` and the cause `other_mac_address` cover the former setups. |
+| `mark-lost-headline-omits-counted-loss` omits the compact mark, and counts late packets in its precondition. | The assertion is unchanged. |
+| `copied-authority-file-refuses-collectors` and `released-agents-wildcard-inconclusive` are deleted. | Both concern agents of 0.2.0. Run once more with the programs of 0.3.0 in their place, both pass. |
+| Later: `FillDatabase` measures after a defragmentation (78b4d0b8); a first hop that dies counts as a dead switch; an incomplete claim makes `records_incomplete` true. | A stricter fixture; scoring only; the agent's own declaration, like a gap. |
+| Later: a starved node makes `tracer_unavailable` true (`hadStarvedNode`). | **Too lenient** as written: it sums the waits of all threads, so 16 that wait 3% each suffice. The wait should also exceed the node's CPU time. |

@@ -254,10 +254,10 @@ func (c *traceCheck) wasNotArmed(hop *hopTruth) bool {
 		!hop.isArmed(closeTime, closeTime) || hop.findRestart(c.submitTime) <= c.readableTime || c.missedPacket(hop)
 }
 
-// hadPendingRule reports whether a rule that had been requested by closeTime was not yet live then, or any was refused.
+// hadPendingRule reports whether a rule that had been requested by closeTime was refused or not yet live then.
 func (h *hopTruth) hadPendingRule(closeTime ledger.Time) bool {
 	return slices.ContainsFunc(h.Rules, func(rule ledger.Rule) bool {
-		return rule.Refused || rule.RequestTime <= closeTime && (rule.LiveTime == 0 || rule.LiveTime > closeTime)
+		return rule.RequestTime <= closeTime && (rule.LiveTime == 0 || rule.LiveTime > closeTime)
 	})
 }
 

@@ -27,7 +27,7 @@ func checkLinkIsNamed(t *testing.T, script, receiverID string) {
 			expectNoFailures(t, seeded, uint64(seed), 1)
 			result, _ := runScript(t, seeded)
 			sites := result.GetDirections()[0].GetLossSites()
-			if len(sites) != 1 || sites[0].GetSwitchId() != receiverID || sites[0].GetPreviousSwitchId() != "a" {
+			if result.GetOutcome() != pb.Outcome_dropped || len(sites) != 1 || sites[0].GetSwitchId() != receiverID || sites[0].GetPreviousSwitchId() != "a" {
 				t.Errorf("outcome = %s with the sites %v, expected the link to %s for\n%s", result.GetOutcome(), sites, receiverID, seeded)
 			}
 		}
