@@ -12,13 +12,16 @@ import traceback
 from typing import Any
 
 from hoptrace_audit.archiverun import run_archive
-from hoptrace_audit.faultrun import (ALL_FAULTS_PLAN, BACKLOG_PLAN, HEALTH_PLAN, LATE_RECORD_PLAN, PEAK_PLAN, PROBE_PLAN, PROCESS_PLAN, RESTART_PLAN,
-                                     SWITCH_CLOCK_PLAN, TICKET_PLAN, TRAFFIC_PLAN, run_faults)
+from hoptrace_audit.bulkrun import run_bulk
+from hoptrace_audit.faultrun import (ALL_FAULTS_PLAN, BACKLOG_PLAN, COMPACT_PLAN, HEALTH_PLAN, LATE_RECORD_PLAN, PEAK_PLAN, PROBE_PLAN, PROCESS_PLAN,
+                                     RARE_LOSS_PLAN, RESTART_PLAN, SWITCH_CLOCK_PLAN, TICKET_PLAN, TRAFFIC_PLAN, run_faults)
+from hoptrace_audit.hostrun import run_real_hosts
 from hoptrace_audit.operatorrun import run_operator_tasks, run_wrong_clock
 from hoptrace_audit.overloadrun import run_overload
 from hoptrace_audit.report import check_record
 from hoptrace_audit.soak import run_soak
 from hoptrace_audit.upgraderun import run_upgrade
+from hoptrace_audit.zonerun import run_zone_loss
 
 REPOSITORY = pathlib.Path(__file__).resolve().parent.parent
 MAX_PARALLEL_RUN_COUNT = 4
@@ -31,7 +34,9 @@ RUNS: dict[str, tuple[Any, ...]] = {
     "restarts-per-trace": (run_faults, RESTART_PLAN, "per-trace"), "backlog": (run_faults, BACKLOG_PLAN, "ahead"),
     "tickets": (run_faults, TICKET_PLAN, "per-trace"), "probes": (run_faults, PROBE_PLAN, "ahead"),
     "late-records": (run_faults, LATE_RECORD_PLAN, "ahead"), "peak": (run_faults, PEAK_PLAN, "ahead"),
-    "switch-clocks": (run_faults, SWITCH_CLOCK_PLAN, "ahead"),
+    "switch-clocks": (run_faults, SWITCH_CLOCK_PLAN, "ahead"), "compact-ahead": (run_faults, COMPACT_PLAN, "ahead"),
+    "compact-per-trace": (run_faults, COMPACT_PLAN, "per-trace"), "rare-loss": (run_faults, RARE_LOSS_PLAN, "ahead"),
+    "zone-loss": (run_zone_loss,), "bulk": (run_bulk,), "real-hosts": (run_real_hosts,),
 }
 
 

@@ -33,6 +33,20 @@ class GuestChecksTest(CheckTestCase):
             "a restart at another time": build_entries(LOST_TIMES, interruptions=[{"period": {"start": "4s", "end": "4.3s"}}]),
         })
 
+    def test_unmarked_sites(self) -> None:
+        sites = [{"unmarked_packet_count": 5}]
+        self.assert_results(checks_guests.check_unmarked_sites, {"5 lost": build_entries(LOST_TIMES[:5], loss_sites=sites)},
+                            {"4 lost": build_entries(LOST_TIMES[:4], loss_sites=sites)})
+
+    def test_host_counts(self) -> None:
+        def build_counts(**fields: Any) -> list[Json]:
+            counts = {"kind": "host_counts", "flow": "flow", "sent_counts": [100, 70], "received_counts": [70, 70], "drop_count": 30, "mark_count": 20}
+            return [*build_trace(evidence={"grants": [{"packet_ids": {"count": 20}}]}), {**counts, **fields}]
+
+        self.assert_results(checks_guests.check_host_counts, {"only the fault's drops": build_counts()}, {
+            "a further loss": build_counts(received_counts=[70, 69]), "a lost reply": build_counts(received_counts=[69, 70]),
+            "a duplicate": build_counts(received_counts=[71, 70]), "no marks": build_counts(mark_count=0), "a mark too many": build_counts(mark_count=21)})
+
     def test_guest_fates(self) -> None:
         lost = [{"fate": "lost", "packet_ids": encode_bitmap([0])}]
         self.assert_results(checks_guests.check_guest_fates, {"delivered": build_entries(), "lost": build_entries(marks=[(0, 2, False)], packet_groups=lost)},

@@ -1,6 +1,6 @@
 """The checks of switch health, early ends and retention."""
 
-from histories import CheckTestCase, build_call, build_fault, build_site_verdict, build_trace
+from histories import FLOW, CheckTestCase, build_call, build_fault, build_site_verdict, build_trace
 from hoptrace_audit import checks_api, checks_health
 from hoptrace_audit.record import Json
 
@@ -69,15 +69,32 @@ class HealthChecksTest(CheckTestCase):
             "total loss": build_entries("total_loss", 6, marked_count=66), "a sparse flow": build_entries("total_loss", 11, marked_count=3),
             "a whole denial": build_entries("total_loss", 2, "denied", marked_count=16),
             "the window ended": build_entries("lasting_loss", 11, marked_count=20, delivered_count=1, sample_period={"end": "10.2s"}),
+            "a lossy link": build_entries("link_loss", 3, marked_count=66, loss_sites=[{"kind": "before_hop"}]),
             "a switch that is down": [*build_entries("path_unobservable", 65), build_fault(KILL, 1)],
         }, {
             "65 marks": build_entries("total_loss", 6, marked_count=65), "2 marks": build_entries("total_loss", 11, marked_count=2),
+            "link_loss at a hop": build_entries("link_loss", 3, marked_count=66),
             "15 denials": build_entries("total_loss", 2, "denied", marked_count=15),
             "a partial denial": build_entries("total_loss", 2, "denied", marked_count=16, delivered_count=1),
             "few marks and a delivery": build_entries("lasting_loss", 11, marked_count=20, delivered_count=1, sample_period={"end": "9s"}),
             "under 5 s": build_entries("lasting_loss", 4, marked_count=66), "no_loss": build_entries("lasting_loss", 6, "no_loss", marked_count=66),
             "a switch that is not yet down": [*build_entries("path_unobservable", 50), build_fault(KILL, 1)],
         })
+        wildcard = {**FLOW, "traffic": {"source_port_count": 8}}
+        self.assert_results(checks_health.check_early_ends, {}, {"a denied wildcard": build_entries("total_loss", 2, "denied", marked_count=16)},
+                            flows=[wildcard])
+
+    def test_unreachable_waits(self) -> None:
+        def build_entries(end_cause: str, duration: str, *address_periods: Json) -> list[Json]:
+            cause = {"reason": "hop_unreachable", "switch_id": "router-3", "unreachable_duration": duration}
+            return build_trace({"end_cause": end_cause, "directions": [{"cause": cause}]},
+                               evidence={"epochs": [{"watermark": {"address_periods": address_periods}}]})
+
+        without_echoes = build_entries("path_unobservable", "5s", {"silent_switch_id": "router-3"})
+        self.assert_results(checks_health.check_unreachable_waits, {
+            "the deadline": build_entries("deadline_reached", "1s"), "down": build_entries("sample_complete", "60s"),
+            "a dead switch answers no echo": [*without_echoes, build_fault(KILL, 1)],
+        }, {"a restart": build_entries("sample_complete", "0.02s"), "a running switch answers no echo": without_echoes})
 
     def test_retention(self) -> None:
         def build_entries(time: float, status: int) -> list[Json]:

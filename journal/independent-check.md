@@ -177,3 +177,46 @@ On 3f225f8, each once. The soak and the first `full` had run for 8 minutes on a0
 | `soak`, one hour, both modes | 36721 | 35,846 | 494 | 0 |
 
 A collector had 80 goroutines at both ends of the hour, so the leak of the second check is gone. No switch's socket discarded a datagram in the soak or in `full`.
+
+## Fourth check
+
+By a model that wrote none of the product, on f90c8cfe and then with the fixes below. Nothing checked the compact mark, a lost zone, classes, budgets, `CreateTraces`, `WatchVerdicts`, sites
+without marked packets, or real hosts. `upgrade` followed the steps of 0.2.0, with all collectors stopped. They got six runs and 12 checks.
+
+**The audit itself no longer ran.** CI has only `wrong-clock`, which has no capture. The decoder crashed on the switches' echoes, so every run with a capture failed. `operator` offered a commit protocol that no controller accepts.
+`link_counters` knew no fingerprints, the lists lacked `hop_restarted`, and plain VXLAN still excused `mark_lost`.
+
+| finding | cause | state |
+|---|---|---|
+| After all controllers were killed, every `resume_token` got `failed_precondition`. | The token has the number of vouches, read from the Raft term. A restart of all members added the same step, so that tags are skipped. | Fixed: a vouch adds 2^48, and a restart 2^32. Tags skip after either. The price: a stream no longer notices that all disks were rolled back together, which the manual forbids. |
+| Behind the compact mark, a denial ended traces after 5 to 15 marks instead of 16. | The denying hop counts the visits of every trace of the flow. | Fixed: the first hop must have marked 16. |
+| `hop_unreachable` for a first hop that had not answered for 8 to 66 ms, long before the deadline, in 7 of 3,109 traces. | The trace stopped waiting for records when the connection closed, and the missing report then took that cause. | Fixed: it waits until the switch answers or is down. 0 of 1,669 afterwards. Four sweeps of one or two restarts did not reproduce it; it needs held records that the first restart outlives without its watermark. |
+| A lossy link after a NAT or a load balancer is `mark_unverified`, in 4 of 111 traces without a tracer fault. | Not found. All had per-trace arming and competing traces. | Listed in the README. |
+| A `no_loss` states a period that ends 0.4 s before its last mark. | Probably the uncertain clock of a collector that was cut off. | Listed. |
+| A reply direction without marks has a node at a load balancer, in 2 verdicts. | A predicted origin restarted before its final report. | Listed. |
+| With agents of 0.3.0, the upgrade turns a denial behind a load balancer into `delivered_elsewhere`, and lossy links into `mark_unverified`. | Those agents report no floods and keep no fingerprints. | The changelog says so. It lasts until the agents are upgraded. |
+
+Four checks became weaker, each for a behaviour that was looked up in the code and its evidence:
+
+- A compact receiver's `sequences` need not cover its watermark: one had 93 of 147, and the others were visits of other traces. So the stored evidence cannot show that they were all held.
+- `mark_lost` is true for a flow with equal packets and competing traces, which the manual says of the compact mark. A healthy flow with 10% retransmissions is then often inconclusive.
+- A trace stops waiting for a stopped switch that its senders' echoes do not reach. The manual did not say so.
+- `guest_fates` leaves out packets that the lab retransmits after the guest's capture.
+
+A wrong guess: a zone is not down at once, but after `--switch-down-after` like a switch. The first `lost_zone_waits` expected 30 s of a run with 60 s.
+
+| run | seed | traces | violations of the product |
+|---|---|---|---|
+| `traffic-ahead`, `restarts-per-trace` | 1781122151 | 3,109 | 7 `hop_unreachable`, 2 `paths` |
+| `compact-ahead`, `zone-loss` | 2049812363 | 1,937 | None; the checks' own errors, as above |
+| `real-hosts` | 969884461 | 205 | None |
+| `bulk`, `upgrade` | 1598488729 | 3,380 | `verdict_streams` |
+| `compact-per-trace`, `rare-loss` | 2059414934 | 1,229 | 5 `early_ends` |
+| `zone-loss`, `tickets` | 212874831 | 1,912 | 1 `conclusiveness` |
+| `ahead` | 1474994031 | 2,027 | 1 `sample_periods` |
+| `health` | 573805809 | 859 | None |
+| With the fixes: `bulk`, `restarts-per-trace` | 1780377175 | 3,815 | None |
+| `operator`, `upgrade` | 73370145 | 1,304 | None |
+| `compact-per-trace` | 1508776445 | 971 | 3 `conclusiveness` |
+
+In `bulk`, the busiest switch got 150 batch marks a second over 5 s, of a budget of 180. 11,751 batch attempts were refused, and no interactive one.

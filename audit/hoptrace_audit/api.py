@@ -18,16 +18,6 @@ from .record import Json, RecordWriter
 ENVELOPE, END_OF_STREAM_FLAG = struct.Struct(">BI"), 2
 RETRY_DELAY, IDLE_CONNECTION_TIMEOUT = 0.2, 5
 RETRYABLE_STATUSES = (0, 503)
-# A controller of stored format 2 fails every request with this message once a newer one has converted the store.
-OLD_FORMAT_MESSAGE = 'the store has version "3", expected "2"'
-
-
-def is_retryable(status: int, response: Json) -> bool:
-    return status in RETRYABLE_STATUSES or is_from_old_controller(response)
-
-
-def is_from_old_controller(response: Json) -> bool:
-    return OLD_FORMAT_MESSAGE in response.get("message", "")
 
 
 class Client:
@@ -61,27 +51,37 @@ class Client:
         while True:
             status, response = self.call(random.choice(self.servers), method, request,
                                          discard_response=random.random() < response_loss_probability, **options)
-            if not is_retryable(status, response) or time.monotonic() > deadline:
+            if status not in RETRYABLE_STATUSES or time.monotonic() > deadline:
                 return status, response
             time.sleep(RETRY_DELAY)
 
-    def watch_trace(self, server: str, trace_id: str, max_message_count: int, timeout: float = 6.0) -> None:
-        """Reads a WatchTrace stream of the Connect protocol, and abandons it after max_message_count messages."""
-        start, request, trailer = time.time(), {"id": trace_id}, None
+    def update_inventory(self, entries: Json) -> None:
+        status, response = self.call_with_retries("UpdateInventory", {"put": entries}, service="InventoryService")
+        if status != 200:
+            raise RuntimeError(f"UpdateInventory returned status {status}: {response}")
+
+    def read_stream(self, server: str, method: str, request: Json, max_message_count: int, timeout: float = 6.0) -> tuple[list[Json], Json | None]:
+        """Reads a stream of the Connect protocol, and abandons it after max_message_count messages. Returns them, and its trailer or None."""
+        trailer, body = None, json.dumps(request).encode()
         messages: list[Json] = []
-        body = json.dumps(request).encode()
         with contextlib.closing(http.client.HTTPSConnection(server, context=self.tls_context, timeout=timeout)) as connection:
             with contextlib.suppress(OSError, http.client.HTTPException):
-                connection.request("POST", "/hoptrace.v1.TraceService/WatchTrace", ENVELOPE.pack(0, len(body)) + body,
+                connection.request("POST", f"/hoptrace.v1.TraceService/{method}", ENVELOPE.pack(0, len(body)) + body,
                                    {"Authorization": f"Bearer {self.token}", "Content-Type": "application/connect+json"})
                 response = connection.getresponse()
                 while trailer is None and len(messages) < max_message_count and len(header := response.read(ENVELOPE.size)) == ENVELOPE.size:
                     flags, size = ENVELOPE.unpack(header)
-                    message = json.loads(response.read(size))
+                    if len(payload := response.read(size)) < size:
+                        break
                     if flags & END_OF_STREAM_FLAG:
-                        trailer = message
+                        trailer = json.loads(payload)
                     else:
-                        messages.append(message)
+                        messages.append(json.loads(payload))
+        return messages, trailer
+
+    def watch_trace(self, server: str, trace_id: str, max_message_count: int) -> None:
+        start, request = time.time(), {"id": trace_id}
+        messages, trailer = self.read_stream(server, "WatchTrace", request, max_message_count)
         if messages:
             self.record.append("call", method="WatchTrace", server=server, request=request, start=start, end=time.time(), status=200,
                                response={"trace": messages[-1]["trace"]})

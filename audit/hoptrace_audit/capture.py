@@ -1,4 +1,4 @@
-"""Decodes tunnel captures: Geneve (RFC 8926), VXLAN-GPE with NSH (RFC 8300), and the mark in them."""
+"""Decodes tunnel captures: Geneve (RFC 8926), VXLAN, VXLAN-GPE with NSH (RFC 8300), and both kinds of mark."""
 
 import mmap
 import pathlib
@@ -12,6 +12,9 @@ NEXT_PROTOCOL_NSH = 4
 NETWORK_ID_SLICE = slice(4, 7)
 MARK_OPTION = b"\xff\xf6\x01"
 MARK_SIZE = 16
+COMPACT_MARK_TTLS = range(161, 193)
+# The lab appends this to a marked datagram: a magic number, the receiver's hop index, the packet ID, the tag and the outer TTL.
+TRAILER, TRAILER_MAGIC = struct.Struct(">BBH4xQB"), 0xB7
 TCP, IPV6_FRAGMENT = 6, 44
 STAMP_SIZE = 8
 # Identifies a guest's packet, whatever rewrites it.
@@ -45,6 +48,11 @@ def decode_mark(mark: bytes) -> tuple[int, int, int] | None:
     return tag, packet_id, mark[1]
 
 
+def is_control_message(port: int, datagram: bytes) -> bool:
+    """Reports whether datagram has Geneve's bit O, as the echoes between switches do. It then has no tenant's frame."""
+    return port == GENEVE_PORT and bool(datagram[1] & 0x80)
+
+
 def decode_tunnel(port: int, datagram: bytes) -> tuple[bytes | None, bytes]:
     """Returns the mark's bytes or None, and the tenant's Ethernet frame."""
     option_offset = frame_offset = 8
@@ -57,15 +65,31 @@ def decode_tunnel(port: int, datagram: bytes) -> tuple[bytes | None, bytes]:
     return mark, datagram[frame_offset:]
 
 
+def get_packet_size(packet: bytes) -> int:
+    return packet[2] << 8 | packet[3] if packet[0] >> 4 == 4 else 40 + (packet[4] << 8 | packet[5])
+
+
+def decode_compact_mark(frame: bytes) -> tuple[int, int, int] | None:
+    """Returns what decode_mark does, or None unless the outer TTL is a compact mark. The tag is 0 if no first hop marked the packet.
+
+    The compact mark has no ID, so the values are those of the lab's trailer, which no agent reads.
+    """
+    trailer = frame[ETHERNET_HEADER_SIZE + get_packet_size(frame[ETHERNET_HEADER_SIZE:]):]
+    if len(trailer) != TRAILER.size:
+        return None
+    magic, hop_index, packet_id, tag, outer_ttl = TRAILER.unpack(trailer)
+    return (tag, packet_id, hop_index) if magic == TRAILER_MAGIC and outer_ttl in COMPACT_MARK_TTLS else None
+
+
 def decode_packet(packet: bytes) -> tuple[int | None, bytes | None]:
     """Returns the source port and the transport payload, which no hop rewrites. Both are None for a fragment."""
     if packet[0] >> 4 == 4:
-        is_fragment, protocol, offset, size = packet[6] & 0x3F or packet[7], packet[9], 4 * (packet[0] & 0x0F), packet[2] << 8 | packet[3]
+        is_fragment, protocol, offset = packet[6] & 0x3F or packet[7], packet[9], 4 * (packet[0] & 0x0F)
     else:
-        is_fragment, protocol, offset, size = packet[6] == IPV6_FRAGMENT, packet[6], 40, 40 + (packet[4] << 8 | packet[5])
+        is_fragment, protocol, offset = packet[6] == IPV6_FRAGMENT, packet[6], 40
     if is_fragment:
         return None, None
-    return packet[offset] << 8 | packet[offset + 1], packet[offset + (4 * (packet[offset + 12] >> 4) if protocol == TCP else 8):size]
+    return packet[offset] << 8 | packet[offset + 1], packet[offset + (4 * (packet[offset + 12] >> 4) if protocol == TCP else 8):get_packet_size(packet)]
 
 
 def is_probe(frame: bytes) -> bool:

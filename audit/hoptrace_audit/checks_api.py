@@ -6,7 +6,6 @@ import math
 import re
 from collections.abc import Iterable
 
-from .api import is_from_old_controller
 from .history import History, Results, parse_time
 from .record import Json
 
@@ -141,8 +140,6 @@ def check_watches(history: History) -> Results:
     """A stream ends without an error exactly after its one verdict, fails only as unavailable, and its progress has no conclusion."""
     for watch in history.entries["watch"]:
         trailer, has_verdicts = watch["trailer"], watch["has_verdicts"]
-        if trailer and is_from_old_controller(trailer.get("error", {})):
-            continue
         is_end_wrong = trailer is not None and (trailer["error"]["code"] != "unavailable" if "error" in trailer else not any(has_verdicts))
         is_wrong = is_end_wrong or any(has_verdicts[:-1]) or CONCLUSION_FIELDS.intersection(watch["progress_fields"])
         yield f"the stream {watch} is wrong" if is_wrong else None

@@ -1,7 +1,7 @@
 """Checks of what a verdict says besides its loss sites: the outcome, the path and the reason."""
 
 from .checks_api import has_leading_site
-from .checks_verdict import has_damaged_marks, has_traffic, list_true_sites
+from .checks_verdict import has_contested_marks, has_damaged_marks, has_traffic, list_true_sites
 from .history import History, Results
 from .network import list_path_switches
 from .record import Json
@@ -45,7 +45,7 @@ def check_true_reasons(history: History) -> Results:
         flow, reason = history.get_flow(trace), trace["verdict"].get("reason")
         facts = {
             "no_traffic": not has_traffic(flow, trace),
-            "mark_lost": has_damaged_marks(flow) or is_chance_loss(flow, trace["verdict"]),
+            "mark_lost": has_damaged_marks(flow) or has_contested_marks(history, trace) or is_chance_loss(flow, trace["verdict"]),
             "nic_not_found": "later_first_hop" in flow,
             "cancelled": trace["id"] in history.cancelled_ids,
             "store_restored": history.setup["run"] == "recovery",

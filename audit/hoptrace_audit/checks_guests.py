@@ -173,6 +173,25 @@ def check_site_counts(history: History) -> Results:
         yield f"{describe(trace, direction)} counts missing packets at the healthy {healthy_places}" if healthy_places else None
 
 
+def check_unmarked_sites(history: History) -> Results:
+    """The guests lost at least the unmarked packets that the sites of a direction name."""
+    for trace, direction in list_directions(history):
+        if named_count := sum(site.get("unmarked_packet_count", 0) for site in direction.get("loss_sites", [])):
+            lost_count = count_packets(history, trace, direction["direction"], "all_lost_times", [get_counted_interval(history, trace)])
+            yield f"{describe(trace, direction)} names {named_count} unmarked packets, and the guests lost {lost_count}" if lost_count < named_count else None
+
+
+def check_host_counts(history: History) -> Results:
+    """On real hosts the guests lost exactly what the fault counted, and the underlay carried compact marks, but no more than were granted."""
+    for counts in history.entries["host_counts"]:
+        lost_counts = counts["sent_counts"][0] - counts["received_counts"][1], counts["sent_counts"][1] - counts["received_counts"][0]
+        yield (None if counts["sent_counts"][0] and lost_counts == (counts["drop_count"], 0)
+               else f"the guests lost {lost_counts} forward packets and replies, and the counts are {counts}")
+        granted_count = sum(grant["packet_ids"].get("count", 0) for trace in history.list_decided_traces() if history.get_flow(trace)["name"] == counts["flow"]
+                            for grant in trace["evidence"].get("grants", []))
+        yield None if 0 < counts["mark_count"] <= granted_count else f"{counts['flow']} has {counts['mark_count']} marks for {granted_count} granted IDs"
+
+
 def check_guest_reasons(history: History) -> Results:
     """unsampled_loss needs 3 lost packets. No traffic, or no replies, needs a guest that sent none."""
     for trace, direction in list_directions(history):

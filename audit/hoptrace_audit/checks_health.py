@@ -1,11 +1,11 @@
 """Checks of what the cluster says about switches: provisional health, the reasons that accuse one, and early ends."""
 
 from .checks_guests import CLOCK_TOLERANCE, get_interval
-from .checks_list import list_causes
+from .checks_list import list_causes, list_sites
 from .checks_sample import has_used_cap
 from .checks_time import list_verdict_times
 from .checks_verdict import has_damaged_marks
-from .history import AGENT_RESTART_FAULTS, CONNECTION_FAULTS, STALL_FAULTS, History, Results, parse_duration
+from .history import AGENT_RESTART_FAULTS, CONNECTION_FAULTS, STALL_FAULTS, History, Results, parse_duration, parse_time
 from .network import list_hop_switches
 from .record import Json
 
@@ -18,6 +18,7 @@ DEFAULT_SWITCH_DOWN_AFTER = 60
 MIN_LOSS_DURATION, MIN_SPARSE_LOSS_DURATION = 5, 10
 MIN_MARKED_COUNTS, MIN_SPARSE_MARKED_COUNT = {"forward": 66, "reply": 44}, 3
 MIN_DENIED_COUNT = 16
+STOPPING_FAULTS = ("kill", "kill_process", "power_loss", "pause", "pause_process")
 # The faults of a switch that make each reason true.
 FAULTS_BY_REASON = {"hop_restarted": AGENT_RESTART_FAULTS, "hop_unreachable": CONNECTION_FAULTS, "hop_stalled": STALL_FAULTS}
 
@@ -36,6 +37,20 @@ def check_switch_reasons(history: History) -> Results:
                     yield None if is_true else f"{trace['id']} ({trace['request']['note']}) has {cause}, and that switch had no such fault"
 
 
+def check_unreachable_waits(history: History) -> Results:
+    """A switch is the cause hop_unreachable only at the deadline or a cancellation, or once it is down."""
+    for trace in history.list_decided_traces():
+        verdict = trace["verdict"]
+        for direction in verdict.get("directions", []):
+            if (cause := direction.get("cause", {})).get("reason") == "hop_unreachable":
+                duration = parse_duration(cause.get("unreachable_duration", "0s"))
+                if cause["switch_id"] in history.setup.get("lost_switch_ids", []):  # It is down once its zone is.
+                    duration = parse_time(trace["verdict_time"]) - min(fault.start for fault in history.faults)
+                is_due = (verdict["end_cause"] in ("deadline_reached", "cancel_requested") or has_silent_switch(history, trace)
+                          or duration >= history.setup.get("switch_down_after", DEFAULT_SWITCH_DOWN_AFTER) - DURATION_TOLERANCE)
+                yield None if is_due else f"{trace['id']} ended for {verdict['end_cause']} after {cause['switch_id']} had not answered for {duration} s"
+
+
 def find_health_problem(history: History, poll: Json, switch: Json) -> str | None:
     duration = parse_duration(switch.get("duration", "0s"))
     if history.was_starved(poll["start"] - duration, poll["end"]) and not switch.get("is_down"):
@@ -48,6 +63,8 @@ def find_health_problem(history: History, poll: Json, switch: Json) -> str | Non
         return "it has no fault"
     if duration > poll["end"] - min(fault.start for fault in faults) + DURATION_TOLERANCE:
         return "its fault began later"
+    if switch["switch_id"] in history.setup.get("lost_switch_ids", []):  # It is down once its zone is.
+        duration = poll["end"] - min(fault.start for fault in faults) + DURATION_TOLERANCE
     if switch.get("is_down") and duration < history.setup.get("switch_down_after", DEFAULT_SWITCH_DOWN_AFTER):
         return "is_down is early"
     return None
@@ -76,6 +93,12 @@ def check_dead_switch_notices(history: History) -> Results:
                 yield None if is_listed else f"{poll['server']} does not list {fault.keys['switch']} at {poll['end']:.1f}"
 
 
+def has_silent_switch(history: History, trace: Json) -> bool:
+    """Reports whether a sender's echoes showed that a switch did not run, and a fault had stopped that switch."""
+    return any(history.has_switch_fault(trace, period.get("silent_switch_id", ""), STOPPING_FAULTS)
+               for epoch in trace.get("evidence", {}).get("epochs", []) for period in epoch.get("watermark", {}).get("address_periods", []))
+
+
 def find_early_end_problem(history: History, trace: Json, duration: float) -> str | None:
     verdict, flow = trace["verdict"], history.get_flow(trace)
     directions = verdict.get("directions", [])
@@ -91,7 +114,7 @@ def find_early_end_problem(history: History, trace: Json, duration: float) -> st
         is_down = any(fault.kind in CONNECTION_FAULTS and fault.hits_switch(switch_id)
                       and min(fault.end + MAX_RECOVERY_DELAY, end_time) - fault.start >= down_after
                       for fault in history.faults for hop in flow["path"] for switch_id in list_hop_switches(hop))
-        return None if is_down or has_damaged_marks(flow) else "an observable path"
+        return None if is_down or has_silent_switch(history, trace) or has_damaged_marks(flow) else "an observable path"
     has_window_ended = any(parse_duration(period["end"]) >= parse_duration(trace["request"]["window"]) - CLOCK_TOLERANCE
                            for direction in directions if (period := direction.get("sample_period")))
     marked_count = sum(direction.get("marked_count", 0) for direction in directions)
@@ -104,7 +127,10 @@ def find_early_end_problem(history: History, trace: Json, duration: float) -> st
     if has_window_ended or is_at_cap or trace["request"].get("wait_for_loss"):
         # No more marks could come, or the trace waited for this loss and it is over.
         return None
-    is_whole_denial = verdict["outcome"] == "denied" and any(
+    if verdict["end_cause"] == "link_loss" and not any(site["kind"] == "before_hop" for site in list_sites(trace)):
+        return "no lossy link"
+    is_one_connection = flow["traffic"].get("source_port_count", 1) == 1 and "wildcards" not in flow.get("trace", {})
+    is_whole_denial = is_one_connection and (verdict["outcome"], verdict["end_cause"]) == ("denied", "total_loss") and any(
         direction["marked_count"] >= MIN_DENIED_COUNT and "delivered_count" not in direction and len(direction["loss_sites"]) == 1
         for direction in lossy_directions)
     has_enough_marks = any(direction["marked_count"] >= MIN_MARKED_COUNTS[direction["direction"]] for direction in lossy_directions)

@@ -10,7 +10,7 @@ from .network import list_hop_switches
 from .record import Json
 
 # A list by switch also has the traces with such a cause at that switch, or with unsampled_loss on a link from it.
-LISTED_REASONS = ("hop_unreachable", "hop_stalled", "unsampled_loss")
+LISTED_REASONS = ("hop_unreachable", "hop_restarted", "hop_stalled", "unsampled_loss")
 
 
 def list_sites(trace: Json) -> list[Json]:

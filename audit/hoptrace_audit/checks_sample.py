@@ -2,7 +2,7 @@
 
 from .checks_api import expand_ranges
 from .checks_time import list_verdict_times
-from .checks_verdict import compute_offset_bounds, decode_bitmap, list_marked_sites, list_packet_ids, list_steps
+from .checks_verdict import LINK_LOSS_PROOFS, compute_offset_bounds, decode_bitmap, list_marked_sites, list_packet_ids, list_steps
 from .history import AGENT_RESTART_FAULTS, CONNECTION_FAULTS, History, Results, parse_duration
 from .network import list_path_switches
 from .record import Json
@@ -167,11 +167,11 @@ def check_sample_size(history: History) -> Results:
 def has_zero_counter(evidence: Json, steps: list[Json], site: Json) -> bool:
     """Reports whether a receive counter was live from before the sender's arrive, and 0 a transit bound after its leave.
 
-    From version 3 on, evidence has only the result of that comparison. check_guest_fates tests it against the guests.
+    From version 3 on, evidence has only the result of that comparison, or of one of fingerprints. check_guest_fates tests it against the guests.
     """
     sender_steps = [step for step in steps if step["epoch"]["switch_id"] == site["previous_switch_id"]]
     if evidence.get("format_version", 0) >= 3:
-        return any(step["mark_check"] == "nothing_arrived" for step in sender_steps)
+        return any(step["mark_check"] in LINK_LOSS_PROOFS for step in sender_steps)
     sender_least, sender_greatest = compute_offset_bounds(sender_steps[0]["epoch"])
     start = min(step["first_time"] for step in sender_steps) - sender_greatest
     end = max(step["last_time"] for step in sender_steps) - sender_least + int(evidence["transit_bound"])

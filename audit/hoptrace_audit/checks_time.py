@@ -82,6 +82,15 @@ def check_peak(history: History) -> Results:
     yield None if peak_count >= PEAK_TRACE_COUNT else f"at most {peak_count} traces ran at once, expected {PEAK_TRACE_COUNT}"
 
 
+def check_upgrade(history: History) -> Results:
+    """Traces ran across each restart of the upgrade, and those of the last release and of this one both got verdicts."""
+    for fault in history.faults:
+        has_trace = any(time and history.acknowledgement_times[trace["id"]] < fault.start and fault.end < time for trace, time in list_verdict_times(history))
+        yield None if has_trace else f"no trace ran across the restart of {fault.keys}"
+    versions = {trace["evidence"].get("format_version") for trace in history.list_decided_traces() if "evidence" in trace}
+    yield None if len(versions) == 2 else f"the evidence has the format versions {versions}, expected one for each release"
+
+
 def list_series(samples: list[Json]) -> Iterator[tuple[str, str, list[float], list[float]]]:
     """Yields the node, the name, the values and the median of each of PART_COUNT parts, for each series that is not all 0."""
     for node, name in sorted({(node, name) for sample in samples for node, values in sample["nodes"].items() for name in values}):

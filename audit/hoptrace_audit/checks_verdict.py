@@ -21,9 +21,11 @@ MAX_UNVERIFIED_COUNT = 4
 MAX_UNMARKED_DELAY = 1.0
 # Seconds before and after a fault that stops forwarding in which unmarked packets are not judged.
 FORWARDING_FAULT_MARGIN = 1.0
-FORWARDING_FAULTS = ("kill", "pause", "stall_datapath", "restart", "stop_agent")
+FORWARDING_FAULTS = ("kill", "pause", "stall_datapath", "restart", "stop_agent", "power_loss")
 LOGGED_REASONS = {"silent_drop": "unknown", "acl_deny": "acl_deny", "exhaust_queue": "queue_full"}
-MARK_FAULTS = ("strip_mark", "corrupt_mark")
+MARK_FAULTS = ("strip_mark", "corrupt_mark", "reset_ttl")
+# The values of mark_check that show that a packet did not arrive without its mark.
+LINK_LOSS_PROOFS = ("nothing_arrived", "no_equal_packet_arrived", "equal_packet_missing")
 
 
 def decode_bitmap(text: str) -> set[int]:
@@ -64,7 +66,14 @@ def list_true_sites(flow: Json, direction: str) -> dict[tuple[str | None, ...], 
 
 
 def has_damaged_marks(flow: Json) -> bool:
-    return any(fault["kind"] in MARK_FAULTS for fault in flow["faults"]) or any(hop.get("link") == "vxlan" for hop in flow["path"])
+    return any(fault["kind"] in MARK_FAULTS for fault in flow["faults"])
+
+
+def has_contested_marks(history: History, trace: Json) -> bool:
+    """Reports whether another trace can have marked an equal packet. A switch gives equal packets the compact mark for only one trace."""
+    flow = history.get_flow(trace)
+    return any(fault["kind"] in ("retransmit", "duplicate") for fault in flow["faults"]) and any(
+        direction.get("competing_trace_count") for direction in trace["verdict"].get("directions", []))
 
 
 def has_traffic(flow: Json, trace: Json) -> bool:
@@ -129,12 +138,16 @@ def compute_offset_bounds(epoch: Json) -> tuple[float, float]:
             min((sample.get("receive_time", 0) - sample.get("request_time", 0) for sample in samples), default=math.inf))
 
 
-def has_passed_watermark(epoch: Json, time: float) -> bool:
-    """Reports whether epoch is confirmed, and holds every record or gap of a watermark of time or later."""
+def has_passed_watermark(evidence: Json, epoch: Json, time: float) -> bool:
+    """Reports whether epoch is confirmed, and holds every record or gap of a watermark of time or later.
+
+    The watermark of a switch that was sent the compact mark also counts the visits of other traces, which no evidence has.
+    """
+    has_compact_visits = any(event.get("has_compact_mark") and event.get("peer") == epoch["switch_id"] for event in evidence.get("events", []))
     watermark = epoch.get("watermark")
     gaps = [{"first": gap.get("first_sequence", 0), "count": gap["record_count"]} for gap in epoch.get("gaps", [])]
     return bool(epoch.get("confirmed") and watermark and int(watermark["time"]) >= time
-                and expand_ranges(epoch.get("sequences", []) + gaps) >= set(range(watermark.get("record_count", 0))))
+                and (has_compact_visits or expand_ranges(epoch.get("sequences", []) + gaps) >= set(range(watermark.get("record_count", 0)))))
 
 
 def list_steps(evidence: Json, trail: Json) -> list[Json]:
@@ -143,6 +156,13 @@ def list_steps(evidence: Json, trail: Json) -> list[Json]:
              "first_time": int(step["first_time"]), "last_time": int(step["first_time"]) + int(step.get("time_span", 0)),
              "mark_check": step.get("mark_check")}
             for step in trail["steps"]]
+
+
+def has_observed_link(evidence: Json, sender: Json, receiver: Json, first_time: int, last_time: int) -> bool:
+    """Reports whether the epoch receiver was armed at first_time, and its watermark is a transit bound past last_time. Both are times of sender."""
+    (sender_least, sender_greatest), (least, greatest) = compute_offset_bounds(sender), compute_offset_bounds(receiver)
+    return (int(receiver.get("armed_since", 0)) - least <= first_time - sender_greatest
+            and has_passed_watermark(evidence, receiver, last_time - sender_least + int(evidence["transit_bound"]) + greatest))
 
 
 def find_missing_proof(evidence: Json, trail: Json, site: Json) -> str | None:
@@ -155,16 +175,15 @@ def find_missing_proof(evidence: Json, trail: Json, site: Json) -> str | None:
     if site["kind"] == "at_hop":
         if not at_site or any(step["kind"] == "leave" for step in at_site):
             return "an arrival without a leave"
-        return None if has_passed_watermark(at_site[0]["epoch"], at_site[0]["last_time"]) else "a confirmed epoch with a passed watermark"
+        return None if has_passed_watermark(evidence, at_site[0]["epoch"], at_site[0]["last_time"]) else "a confirmed epoch with a passed watermark"
     if at_site:
         return "silence at the receiver"
     leave = leaves[0]
-    sender_least, sender_greatest = compute_offset_bounds(leave["epoch"])
-    for epoch in evidence["epochs"]:
-        least, greatest = compute_offset_bounds(epoch)
-        if (epoch["switch_id"] == site["switch_id"] and int(epoch.get("armed_since", 0)) - least <= leave["first_time"] - sender_greatest
-                and has_passed_watermark(epoch, leave["last_time"] - sender_least + int(evidence["transit_bound"]) + greatest)):
-            return None
+    if evidence.get("format_version", 0) >= 5 and not any(step["mark_check"] in LINK_LOSS_PROOFS for step in leaves):
+        return f"a proof that only the mark was not lost: mark_check is {leave['mark_check']}"
+    if any(epoch["switch_id"] == site["switch_id"] and has_observed_link(evidence, leave["epoch"], epoch, leave["first_time"], leave["last_time"])
+           for epoch in evidence["epochs"]):
+        return None
     return "a receiver epoch that was armed before the leave, with a watermark a transit bound after it"
 
 
@@ -179,12 +198,48 @@ def check_site_evidence(history: History) -> Results:
         yield f"{trace['id']} names {site['switch_id']} without {sorted(missing)}" if missing else None
 
 
+def count_proven_unmarked_packets(evidence: Json, loss: Json, site: Json) -> int:
+    """Returns how many unmarked packets an entry of unmarked_losses proves lost at site. It needs a confirmed epoch with a passed watermark."""
+    balance = evidence["balances"][loss.get("balance_index", 0)]
+    sender, receiver = (evidence["epochs"][balance.get(name, 0)] for name in ("from_epoch_index", "to_epoch_index"))
+    start, end = (int(loss["interval"].get(name, 0)) for name in ("start", "end"))
+    count = int(loss["packet_count"])
+    if receiver["switch_id"] != site["switch_id"]:
+        return 0
+    if site["kind"] == "at_hop":
+        is_proven = balance["scope"] == "hop_scope" and loss["drop"]["reason"] == site["drop"]["reason"] and int(receiver.get("armed_since", 0)) <= start
+        return count if is_proven and has_passed_watermark(evidence, receiver, end) else 0
+    matches = loss.get("matches", [])
+    is_proven = (balance["scope"] == "link_scope" and sender["switch_id"] == site["previous_switch_id"] and sender.get("confirmed")
+                 and any(match["switch_id"] == site["switch_id"] for match in matches) and has_observed_link(evidence, sender, receiver, start, end))
+    return count - sum(int(match.get("packet_count", 0)) for match in matches) if is_proven else 0
+
+
+def check_unmarked_site_evidence(history: History) -> Results:
+    """The evidence of a site without marked packets proves its unmarked_packet_count."""
+    for trace, _, site in list_named_sites(history):
+        if "unmarked_packet_count" in site:
+            evidence = trace.get("evidence", {})
+            proven_count = sum(count_proven_unmarked_packets(evidence, loss, site) for loss in evidence.get("unmarked_losses", []))
+            yield (f"{trace['id']} names {site['switch_id']} for {site['unmarked_packet_count']} unmarked packets, and its evidence proves {proven_count}"
+                   if proven_count < site["unmarked_packet_count"] or "packet_ids" in site else None)
+
+
+def check_compact_marks(history: History) -> Results:
+    """Unless the underlay forges it, only packets that a first hop marked have the compact mark, so the cap covers all of them."""
+    for entry in history.entries["compact_marks"]:
+        is_wrong = entry["other_count"] and not any(fault["kind"] == "false_mark" for fault in history.flows[entry["flow"]]["faults"])
+        yield f"{entry['flow']} has {entry['other_count']} datagrams with a compact mark of no trace" if is_wrong else None
+
+
 def is_excused(history: History, trace: Json) -> bool:
     verdict, flow = trace["verdict"], history.get_flow(trace)
     direction: Json = next((item for item in verdict.get("directions", []) if item["direction"] == verdict.get("direction")), {})
     cause = direction.get("cause", {})
     if verdict["reason"] == "hop_stalled":
         return history.was_starved(parse_time(trace["submit_time"]), parse_time(trace["verdict_time"]))
+    if verdict["reason"] == "mark_lost":
+        return has_contested_marks(history, trace)
     if verdict["reason"] == "mark_unverified":
         link = "before_hop", cause.get("last_seen_switch_id"), cause.get("switch_id")
         return int(cause["packet_count"]) <= MAX_UNVERIFIED_COUNT and any(

@@ -1,4 +1,4 @@
-"""A cluster that is set up with the commands of docs/operations.md, beside the switches of a lab."""
+"""A cluster that is set up with the commands of docs/operations.md."""
 
 import functools
 import os
@@ -7,24 +7,22 @@ import subprocess
 from typing import Self
 
 from .api import Client
-from .lab import COMMAND_TIMEOUT, START_TIMEOUT, Lab, fetch_text, wait_until
+from .lab import COMMAND_TIMEOUT, START_TIMEOUT, fetch_text, wait_until
 from .record import RecordWriter
 
-# Node i listens on FIRST_PORT + PORT_STRIDE * i and the next ports, on the address of the lab's first controller.
+# Node i listens on FIRST_PORT + PORT_STRIDE * i and the next ports, on the deployment's address.
 FIRST_PORT, PORT_STRIDE = 7500, 10
 PORT_OFFSETS = {"service": 0, "store": 1, "peer": 2, "metrics": 3}
 ROLES = ("viewer", "tracer", "admin")
 
 
 class Deployment:
-    """A context manager that kills its nodes on exit. It shares the lab's certificate authority."""
+    """A context manager that kills its nodes on exit."""
 
-    def __init__(self, lab: Lab, directory: pathlib.Path) -> None:
-        self.directory, self.authority = directory, lab.directory / "authority"
+    def __init__(self, binary_directory: pathlib.Path, directory: pathlib.Path, authority: pathlib.Path, host: str) -> None:
+        self.binary, self.directory, self.authority, self._host = binary_directory / "hoptrace", directory, authority, host
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._node_names: list[str] = []
-        self._lab = lab
-        self._host = lab.client.servers[0].split(":")[0]
         directory.mkdir()
         self.tokens = {role: self.create_token(role, role) for role in ROLES}
 
@@ -37,7 +35,7 @@ class Deployment:
 
     def run_command(self, *arguments: str | pathlib.Path, client: Client | None = None) -> subprocess.CompletedProcess[str]:
         environment = {"HOPTRACE_SERVER": ",".join(client.servers), "HOPTRACE_TOKEN": client.token} if client else {}
-        return subprocess.run([self._lab.binary_directory / "hoptrace", *arguments], capture_output=True, text=True, check=False,
+        return subprocess.run([self.binary, *arguments], capture_output=True, text=True, check=False,
                               timeout=COMMAND_TIMEOUT, env={**os.environ, **environment, "HOPTRACE_CA_FILE": str(self.authority / "ca.pem")})
 
     def create_token(self, name: str, role: str, *arguments: str) -> str:
@@ -75,10 +73,12 @@ class Deployment:
                          "--store-endpoints", ",".join(self.get_address(controller, "store") for controller in controller_names))
 
     def _start_node(self, role: str, name: str, *arguments: str | pathlib.Path) -> None:
+        self.start_process(name, self.binary, role, "--certificate-directory", self.issue_certificate(role, name),
+                           "--metrics-address", self.get_address(name, "metrics"), *arguments)
+
+    def start_process(self, name: str, *command: str | pathlib.Path) -> None:
         with (self.directory / f"{name}.log").open("a") as log:
-            self.processes[name] = subprocess.Popen(
-                [self._lab.binary_directory / "hoptrace", role, "--certificate-directory", self.issue_certificate(role, name),
-                 "--metrics-address", self.get_address(name, "metrics"), *arguments], stdout=log, stderr=log)
+            self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def wait_until_ready(self, *names: str) -> None:
         for name in names:

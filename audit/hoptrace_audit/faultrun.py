@@ -14,7 +14,8 @@ from .lab import Lab
 from .record import Json, RecordWriter
 from .trafficflows import generate_traffic_flows
 from .tunnelcapture import record_captures
-from .workload import LARGE_MIX, PEAK_MIX, PROBE_MIX, SHORT_DEADLINE_MIX, SKEWED_MIX, SMALL_CAP_MIX, UNIFORM_MIX, RequestMix, Workload, record_final_state
+from .workload import (LARGE_MIX, PEAK_MIX, PROBE_MIX, RARE_LOSS_MIX, SHORT_DEADLINE_MIX, SKEWED_MIX, SMALL_CAP_MIX, UNIFORM_MIX, RequestMix, Workload,
+                       record_final_state)
 
 FLOW_COUNT, LARGE_PACKETS_PER_SECOND = 34, 200
 IDLE_DURATION, FAULT_FREE_DURATION, MIGRATION_INTERVAL = 5, 20, 9
@@ -97,6 +98,8 @@ TRAFFIC_FAULTS = [
     ("pause collector=all duration=6s", 10), ("restart switch=random role=hypervisor count=4", 6), ("hold_records switch=all duration=5s", 8),
     ("restart switch=random count=4 loses_records=true", 6), ("stop_agent switch=random role=router duration=4s", 8), ("kill collector=all duration=8s", 14),
 ]
+RARE_LOSS_FAULTS = [("restart switch=random role=router count=3", 9), ("hold_records switch=all duration=5s", 9),
+                    ("kill collector=busiest controller=leader duration=3s", 9), ("restart switch=random count=4 loses_records=true", 9)] * 2
 # A router dies for longer than --switch-down-after, and others only seem to.
 HEALTH_FAULTS = [
     ("kill switch=router-2 duration=75s", 10), ("partition switch=router-5 peers=[collector-1] duration=40s", 30),
@@ -131,6 +134,9 @@ PROBE_PLAN = FaultPlan("probes", (PROBE_FAULTS,), PROBE_MIX, 10, network.generat
 LATE_RECORD_PLAN = FaultPlan("late_records", (LATE_RECORD_FAULTS,), SHORT_DEADLINE_MIX, 8, has_capture=True)
 SWITCH_CLOCK_PLAN = FaultPlan("switch_clocks", (SWITCH_CLOCK_FAULTS,), UNIFORM_MIX, 10, network.generate_link_flows)
 TRAFFIC_PLAN = FaultPlan("traffic", (TRAFFIC_FAULTS,), SMALL_CAP_MIX, 12, generate_traffic_flows, has_capture=True, flow_count=54)
+COMPACT_PLAN = FaultPlan("compact", (TRAFFIC_FAULTS,), UNIFORM_MIX, 8, network.generate_compact_flows, has_capture=True, flow_count=48)
+RARE_LOSS_PLAN = FaultPlan("rare_loss", (RARE_LOSS_FAULTS,), RARE_LOSS_MIX, 3, network.generate_rare_loss_flows, has_capture=True,
+                           packets_per_second=LARGE_PACKETS_PER_SECOND, flow_count=12)
 HEALTH_PLAN = FaultPlan("health", (HEALTH_FAULTS,), SKEWED_MIX, 6, network.generate_varied_flows, has_capture=True, switch_down_after=20)
 PEAK_PLAN = FaultPlan("peak", (PEAK_FAULTS,), PEAK_MIX, 130, flow_count=204)
 

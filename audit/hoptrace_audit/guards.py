@@ -18,7 +18,7 @@ from .record import Json, RecordWriter
 TRACE_SERVICE = "/hoptrace.v1.TraceService/"
 # The client's preface, and an empty SETTINGS frame.
 HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
-COMMIT_PROTOCOL, AGENT_PROTOCOL = "hoptrace-commit/1", "hoptrace-agent/1"
+COMMIT_PROTOCOL, AGENT_PROTOCOL = "hoptrace-commit/2", "hoptrace-agent/1"
 IDLE_READ_TIMEOUT = 0.2
 # The documented 1 s and 30 s, and 2 s for a busy machine.
 REVOCATION_TIMEOUT, REQUEST_TIMEOUT = 3, 32

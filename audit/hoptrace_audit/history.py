@@ -10,18 +10,17 @@ import re
 from collections.abc import Callable, Iterable, Iterator
 from typing import TypeAlias
 
-from .api import is_from_old_controller
 from .network import list_path_switches
 from .record import Json
 
 IMMUTABLE_FIELDS = ("request", "tag", "tenant", "submitter", "submit_time")
-VERDICT_FIELDS = ("verdict", "verdict_time")
-# These may differ between versions.
-WORDING_FIELDS = ("summary", "next_step", "lead")
+VERDICT_FIELDS = ("verdict", "verdict_time", "summary", "next_step")
+# The last release lacks these.
+NEW_VERDICT_FIELDS = ("lead",)
 SECONDS_BY_UNIT = {"ms": 0.001, "s": 1, "m": 60, "h": 3600}
 # A switch can be taken for failed until this many seconds after its fault.
 FAULT_AFTERMATH = 8
-AGENT_RESTART_FAULTS = ("restart", "stop_agent", "kill", "kill_process")
+AGENT_RESTART_FAULTS = ("restart", "stop_agent", "kill", "kill_process", "power_loss")
 STALL_FAULTS = ("stall_datapath", "pause", "pause_process")
 CONNECTION_FAULTS = (*AGENT_RESTART_FAULTS, "pause", "pause_process", "partition", "lose_requests", "lose_statuses", "lose_records", "hold_records")
 # For each item that a check examined, None or the violation.
@@ -150,8 +149,7 @@ class History:
 
     def _add_call(self, call: Json) -> None:
         method, request, response, status = call["method"], call["request"], call["response"], call["status"]
-        if not is_from_old_controller(response):
-            self.status_counts[method, status] += 1
+        self.status_counts[method, status] += 1
         if method == "CreateTrace":
             self.create_attempts[request["idempotency_key"]].append(Attempt(call["start"], status, request.get("earlier_attempts"), call.get("retry_after")))
         if method == "CancelTrace":
@@ -172,7 +170,7 @@ class History:
 
     def _add_read(self, call: Json, trace: Json) -> None:
         has_evidence = "evidence" in trace
-        verdict_fields = VERDICT_FIELDS + (() if self.entries["setup"][0]["run"] == "upgrade" else WORDING_FIELDS)
+        verdict_fields = VERDICT_FIELDS + (() if self.entries["setup"][0]["run"] == "upgrade" else NEW_VERDICT_FIELDS)
         self.reads[trace["id"]].append(Read(
             call["method"], call["server"], call["start"], call["end"], compute_digest([trace.get(name) for name in IMMUTABLE_FIELDS]),
             compute_digest([trace.get(name) for name in verdict_fields]) if "verdict" in trace else None,

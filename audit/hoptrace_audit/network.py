@@ -9,6 +9,7 @@ HOST_COUNT, ROUTER_COUNT, NAT_COUNT, LOAD_BALANCER_COUNT, BRANCH_COUNT, GATEWAY_
 COLLECTOR_COUNT = 3
 PACKETS_PER_SECOND = 40
 ATTACHMENT_PERIOD = 15
+COMPACT_PACKET_SIZE = 1280
 
 # Each flow takes the next entry. The last six lose no packet, and can look like loss.
 FAULT_TEMPLATES: list[list[Json]] = [
@@ -101,6 +102,38 @@ def generate_link_flows(seed: int, flow_count: int) -> list[Json]:
     """Returns flows whose verdict rests on counters or on the transit time of a link."""
     return generate_flows(seed, flow_count, [[{"kind": "strip_mark", "on_link": True}], [{"kind": "link_drop"}], [{"kind": "strip_mark", "on_link": True}],
                                              [{"kind": "link_delay", "delay": "600ms", "probability": 0.5}], [{"kind": "link_drop", "probability": 0.3}]])
+
+
+# Faults that resemble or remove the compact mark, or give two packets one fingerprint, beside a loss or none.
+RETRANSMISSION: Json = {"kind": "retransmit", "hop": 0, "probability": 0.1, "delay": {"min": "5ms", "max": "200ms"}}
+COMPACT_FAULT_TEMPLATES: list[list[Json]] = [
+    *(template for template in FAULT_TEMPLATES if not any(fault["kind"] == "corrupt_mark" for fault in template)),
+    [{"kind": "reset_ttl"}], [{"kind": "reset_ttl", "probability": 0.3}], [{"kind": "false_mark", "probability": 0.3}],
+    [{"kind": "false_mark", "probability": 0.3}, {"kind": "link_drop", "probability": 0.3}],
+    [RETRANSMISSION], [RETRANSMISSION, {"kind": "link_drop", "probability": 0.3}], [RETRANSMISSION, {"kind": "silent_drop", "probability": 0.3}],
+    [{"kind": "link_drop", "probability": 0.02}],
+]
+
+
+def generate_compact_flows(seed: int, flow_count: int) -> list[Json]:
+    """Returns flows on plain VXLAN, on Geneve without space for the 16-byte mark, and on Geneve that changes to VXLAN at the second hop."""
+    generator = random.Random(seed)
+    flows = generate_flows(seed, flow_count, COMPACT_FAULT_TEMPLATES)
+    for flow in flows:
+        overlay = generator.choice(["vxlan", "full-mtu", "mixed"])
+        flow["traffic"]["sizes"] = [COMPACT_PACKET_SIZE]
+        for hop_index, hop in enumerate(flow["path"][:-1]):
+            hop.update({"link": "geneve", "mtu": COMPACT_PACKET_SIZE} if overlay == "full-mtu" else
+                       {"link": "geneve" if overlay == "mixed" and hop_index == 0 else "vxlan"})
+    return flows
+
+
+def generate_rare_loss_flows(seed: int, flow_count: int) -> list[Json]:
+    """Returns flows whose loss a small sample usually misses, and flows whose late packets resemble such a loss."""
+    return generate_flows(seed, flow_count, [
+        [{"kind": "link_drop", "probability": 0.01}], [{"kind": "logged_drop", "reason": "rate_limit", "probability": 0.01}],
+        [{"kind": "silent_drop", "probability": 0.01}], [{"kind": "link_delay", "delay": "900ms", "probability": 0.02}],
+        [{"kind": "link_drop", "probability": 0.005}, {"kind": "hop_delay", "delay": "1500ms", "probability": 0.01}], []])
 
 
 def generate_idle_flows(seed: int, flow_count: int) -> list[Json]:

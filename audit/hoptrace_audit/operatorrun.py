@@ -137,7 +137,7 @@ def run_operator_tasks(binary_directory: pathlib.Path, directory: pathlib.Path, 
     flows = network.generate_flows(seed, FLOW_COUNT + GUARD_FLOW_COUNT, network.FAULT_TEMPLATES[:FLOW_COUNT])
     original_record, guard_record, record = (RecordWriter(directory / f"{name}.jsonl.gz") for name in ("original", "guards", "record"))
     with (Lab(binary_directory, directory, network.build_scenario(flows), original_record, ["--seed", str(seed)]) as lab,
-          Deployment(lab, directory / "deployment") as deployment):
+          Deployment(binary_directory, directory / "deployment", lab.directory / "authority", lab.client.servers[0].split(":")[0]) as deployment):
         status = lab.get_status()
         record.append("setup", run="recovery", flows=flows, status=status)
         guard_record.append("setup", run="guards", flows=flows, status=status)

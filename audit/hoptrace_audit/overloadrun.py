@@ -7,7 +7,7 @@ import threading
 import time
 
 from . import network
-from .api import Client, is_retryable
+from .api import RETRYABLE_STATUSES, Client
 from .faultrun import inject_faults
 from .lab import Lab
 from .record import Json, RecordWriter
@@ -30,7 +30,7 @@ def submit_trace(client: Client, key: str, request: Json, generator: random.Rand
         # Most first attempts go to one controller, which fills its queue.
         server = client.servers[0] if body["earlier_attempts"] == "none_accepted" and generator.random() < 0.7 else generator.choice(client.servers)
         status, response = client.call(server, "CreateTrace", body, timeout=generator.choice(ATTEMPT_TIMEOUTS))
-        if not is_retryable(status, response):
+        if status not in RETRYABLE_STATUSES:
             return response["trace"]["id"] if status == 200 else None
         body["earlier_attempts"] = "some_unanswered"
         time.sleep(generator.choice(ATTEMPT_TIMEOUTS[:2]))

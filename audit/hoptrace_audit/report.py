@@ -4,7 +4,7 @@ import collections
 import pathlib
 from collections.abc import Iterator
 
-from . import checks_api, checks_explanation, checks_guests, checks_health, checks_list, checks_sample, checks_time, checks_verdict
+from . import checks_api, checks_bulk, checks_explanation, checks_guests, checks_health, checks_list, checks_sample, checks_time, checks_verdict, checks_zone
 from .guestcapture import merge_intervals
 from .history import Check, History
 from .mutations import MUTATIONS_BY_RUN, check_mutations
@@ -33,7 +33,7 @@ CHECKS_BY_RUN: dict[str, list[Check]] = {
     "archive": [*WORKLOAD_CHECKS, checks_api.check_retention, checks_api.check_repeated_keys, checks_api.check_expectations],
     "soak": [*WORKLOAD_CHECKS, checks_api.check_late_records, checks_sample.check_link_counters, checks_time.check_sample_coverage],
     "faults": CAPTURE_CHECKS,
-    "restarts": [*CAPTURE_CHECKS, checks_sample.check_restart_survival],
+    "restarts": [*CAPTURE_CHECKS, checks_sample.check_restart_survival, checks_health.check_unreachable_waits],
     "backlog": [*FAULT_CHECKS, checks_verdict.check_backlog],
     "processes": FAULT_CHECKS,
     "switch_clocks": FAULT_CHECKS,
@@ -42,7 +42,16 @@ CHECKS_BY_RUN: dict[str, list[Check]] = {
     "late_records": [*WORKLOAD_CHECKS, *MARK_CHECKS, checks_api.check_late_records, checks_verdict.check_attachment],
     "peak": [*WORKLOAD_CHECKS, checks_list.check_incidents, checks_verdict.check_backlog, checks_time.check_peak],
     "overload": [*COMMON_CHECKS, checks_list.check_incidents, checks_api.check_refusals],
-    "upgrade": [*WORKLOAD_CHECKS, checks_list.check_incidents, checks_api.check_expectations, checks_api.check_repeated_keys],
+    "upgrade": [*WORKLOAD_CHECKS, *MARK_CHECKS, *GUEST_CHECKS, checks_verdict.check_unmarked_packets, checks_list.check_incidents,
+                checks_sample.check_link_counters, checks_api.check_expectations, checks_api.check_repeated_keys, checks_time.check_upgrade],
+    "compact": [*FAULT_CHECKS, *MARK_CHECKS, *GUEST_CHECKS, *HEALTH_CHECKS, checks_verdict.check_unmarked_packets, checks_verdict.check_compact_marks],
+    "rare_loss": [*WORKLOAD_CHECKS, *MARK_CHECKS, *GUEST_CHECKS, checks_list.check_incidents, checks_guests.check_unmarked_sites],
+    "zone": [*FAULT_CHECKS, *MARK_CHECKS, *GUEST_CHECKS, *HEALTH_CHECKS, checks_zone.check_live_zones, checks_zone.check_lost_zone_waits,
+             checks_zone.check_zone_incidents, checks_health.check_unreachable_waits],
+    "bulk": [*WORKLOAD_CHECKS, *MARK_CHECKS, checks_api.check_refusals, checks_api.check_expectations, checks_bulk.check_verdict_streams,
+             checks_bulk.check_priorities, checks_bulk.check_switch_budgets],
+    "real_hosts": [*(check for check in COMMON_CHECKS if check is not checks_api.check_lab_health), checks_list.check_incidents,
+                   checks_verdict.check_conclusiveness, checks_health.check_switch_reasons, checks_guests.check_host_counts],
     "guards": [checks_api.check_expectations, checks_api.check_refusals, checks_api.check_idempotency, checks_api.check_immutability],
     "wrong_clock": [checks_api.check_durability, checks_api.check_one_verdict, checks_list.check_list_completeness, checks_api.check_lab_health],
     "recovery": [*WORKLOAD_CHECKS, checks_api.check_expectations],
@@ -80,6 +89,9 @@ def check_record(path: pathlib.Path) -> tuple[bool, str]:
     lines, has_passed, run = ["", str(path), *format_figures(history)], True, history.setup["run"]
     checks = CHECKS_BY_RUN[run] + [checks_time.check_resources] * (history.setup.get("duration", 0) >= MIN_RESOURCE_CHECK_DURATION)
     results_by_check = {check.__name__: list(check(history)) for check in checks}
+    # Few runs have a site without marked packets. One that does is checked.
+    if (results := list(checks_verdict.check_unmarked_site_evidence(history))) or run == "rare_loss":
+        results_by_check["unmarked_site_evidence"] = results
     if run in MUTATIONS_BY_RUN:
         results_by_check["mutations"] = list(check_mutations(read_entries(path), MUTATIONS_BY_RUN[run]))
     for name, results in results_by_check.items():

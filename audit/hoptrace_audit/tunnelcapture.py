@@ -5,9 +5,9 @@ import ipaddress
 import operator
 import pathlib
 
-from .capture import (ETHERNET_HEADER_SIZE, NETWORK_ID_SLICE, OUTER_HEADER_SIZE, PacketKey, decode_mark, decode_packet, decode_packet_key,
-                      decode_tunnel, is_probe, read_packets)
-from .guestcapture import read_guest_traffic, record_guest_traffic, record_late_packets
+from .capture import (ETHERNET_HEADER_SIZE, NETWORK_ID_SLICE, OUTER_HEADER_SIZE, PacketKey, decode_compact_mark, decode_mark, decode_packet,
+                      decode_packet_key, decode_tunnel, is_control_message, is_probe, read_packets)
+from .guestcapture import REPLY_BIT, read_guest_traffic, record_guest_traffic, record_late_packets
 from .record import Json, RecordWriter
 
 # No packet has this source port, so the unmarked packets of a flow with several connections are not followed.
@@ -27,18 +27,31 @@ def record_captures(record: RecordWriter, lab_directory: pathlib.Path, status: J
     first_times: dict[int | None, tuple[str, float]] = {}
     sightings: dict[int | None, list[float]] = collections.defaultdict(list)
     unmarked_count = 0
+    compact_counts: collections.Counter[tuple[str, bool]] = collections.Counter()
     # The lab numbers flows from 1.
     stripped_numbers = {number for number, flow in enumerate(flows, 1) if any(fault["kind"] in ("strip_mark", "corrupt_mark") for fault in flow["faults"])}
+    # The lab retransmits at the first hop, after the guest's capture.
+    retransmitters = {(number, flow["path"][0]["switch"]) for number, flow in enumerate(flows, 1)
+                      if any(fault["kind"] == "retransmit" for fault in flow["faults"])}
+    transmission_counts: collections.Counter[PacketKey | None] = collections.Counter()
     for path in sorted(lab_directory.glob("data/switches-*/tunnels.pcap")):
         for time, outer, _ in read_packets(path):
-            source, datagram = switch_ids[outer[12:16]], outer[OUTER_HEADER_SIZE:]
-            mark, frame = decode_tunnel(outer[22] << 8 | outer[23], datagram)
+            source, port, datagram = switch_ids[outer[12:16]], outer[22] << 8 | outer[23], outer[OUTER_HEADER_SIZE:]
+            if is_control_message(port, datagram):
+                continue
+            mark, frame = decode_tunnel(port, datagram)
             source_port, payload = decode_packet(frame[ETHERNET_HEADER_SIZE:])
             # Two tenants can send equal payloads in the same instant.
             payload_hash = hash((datagram[NETWORK_ID_SLICE], payload)) if payload else None
             sightings[payload_hash].append(time)
-            unmarked_count += mark is None and is_probe(frame) and int.from_bytes(frame[8:12], "big") not in stripped_numbers
-            if mark and (decoded := decode_mark(mark)):
+            flow_number = int.from_bytes(frame[8:12], "big")
+            unmarked_count += mark is None and is_probe(frame) and flow_number not in stripped_numbers
+            if (flow_number, source) in retransmitters:
+                transmission_counts[decode_packet_key(frame)] += 1
+            decoded = decode_mark(mark) if mark else decode_compact_mark(frame)
+            if decoded and not mark:
+                compact_counts[flows[(flow_number & ~REPLY_BIT) - 1]["name"], bool(decoded[0])] += 1
+            if decoded and decoded[0]:
                 tag, packet_id, hop_index = decoded
                 marks[tag].append((time, packet_id, hop_index, source, switch_ids[outer[16:20]], payload_hash))
                 if key := decode_packet_key(frame):
@@ -46,14 +59,17 @@ def record_captures(record: RecordWriter, lab_directory: pathlib.Path, status: J
             elif not mark and (name := healthy_flows.get((source, source_port))):
                 first_times[payload_hash] = name, time
     record.append("unmarked_probes", count=unmarked_count)
+    for name in sorted({name for name, _ in compact_counts}):
+        record.append("compact_marks", flow=name, granted_count=compact_counts[name, True], other_count=compact_counts[name, False])
     guests = read_guest_traffic(lab_directory)
     record_guest_traffic(record, guests, flows)
     record_late_packets(record, guests, flows)
     for tag, datagrams in marks.items():
         record.append("marks", tag=str(tag), datagrams=sorted(datagrams, key=operator.itemgetter(0)))
-        # A probe has no sender, and a reply to a duplicate shares its identity with another.
+        # A probe has no sender, and a retransmission or a reply to a duplicate shares its identity with another.
         record.append("guest_marks", tag=str(tag), packets=[[packet_id, guests.sent[key][0][0], key in guests.received]
-                                                            for packet_id, key in marked_keys[tag].items() if len(guests.sent.get(key, [])) == 1])
+                                                            for packet_id, key in marked_keys[tag].items()
+                                                            if len(guests.sent.get(key, [])) == 1 and transmission_counts[key] <= 1])
     packets = collections.defaultdict(list)
     for payload_hash, (name, time) in first_times.items():
         packets[name].append([time, len(sightings[payload_hash]), max(sightings[payload_hash]) - time])

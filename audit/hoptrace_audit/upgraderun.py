@@ -1,4 +1,4 @@
-"""Upgrades a running cluster of the last release by the steps in CHANGELOG.md. The switches keep their old agents."""
+"""Upgrades a running cluster of the last release node by node, as CHANGELOG.md says, and rolls one controller back. The switches keep their old agents."""
 
 import json
 import os
@@ -10,14 +10,15 @@ from collections.abc import Iterable
 
 from . import network
 from .guards import record_expectation
-from .history import WORDING_FIELDS
+from .history import NEW_VERDICT_FIELDS
 from .lab import COMMAND_TIMEOUT, Lab
 from .record import Json, RecordWriter
-from .workload import Workload, export_final_traces, record_final_state
+from .tunnelcapture import record_captures
+from .workload import Workload, export_final_traces, list_all_traces, record_final_state
 
 FLOW_COUNT, TRACES_PER_SECOND, LOAD_DURATION, EXPORT_COUNT = 17, 6, 40, 120
-# The collectors stay stopped for longer than the restart of the controllers takes.
-COLLECTOR_OUTAGE = 12
+# Seconds of load between two steps of the upgrade.
+STEP_INTERVAL = 8
 VERDICT_EXIT_CODES = (0, 3, 4, 5)
 
 
@@ -41,11 +42,11 @@ def remove_defaults(value: object) -> object:
 
 
 def compare_exports(record: RecordWriter, lab: Lab, binary: pathlib.Path, old_exports: dict[str, Json]) -> None:
-    """An export of the old release passes verify as it is. The new release exports the same trace, apart from its wording."""
+    """An export of the old release passes verify as it is. The new release exports the same trace."""
     path = lab.directory / "export.json"
     for trace_id, new_export in export_traces(binary, lab, old_exports).items():
         old_export = old_exports[trace_id]
-        changed_fields = sorted(name for name in {*old_export, *new_export} - set(WORDING_FIELDS)
+        changed_fields = sorted(name for name in {*old_export, *new_export} - set(NEW_VERDICT_FIELDS)
                                 if remove_defaults(old_export.get(name)) != remove_defaults(new_export.get(name)))
         record_expectation(record, f"the changed fields of {trace_id}", changed_fields, [])
         for release, export in {"old": old_export, "new": new_export}.items():
@@ -55,14 +56,15 @@ def compare_exports(record: RecordWriter, lab: Lab, binary: pathlib.Path, old_ex
 
 
 def exercise_commands(record: RecordWriter, lab: Lab, binary: pathlib.Path, request: Json, trace_id: str) -> None:
-    """Runs the commands of the last release's manual."""
+    """Runs the commands of the last release's manual. trace_id is that of request."""
     flow, batch_path = request["flow"], lab.directory / "batch.csv"
+    note = f"{request['note']}-{binary.parent.name}"
     source, destination = (f"[{address}]" if ":" in address else address for address in (flow["source_address"], flow["destination_address"]))
     text = f"{flow['protocol']} {source}:{flow['source_port']} -> {destination}:{flow['destination_port']}"
-    batch_path.write_text(f"vm,nic,flow,probe,note\n{request['vm']},{request['nic']},{text},,flow-0#{binary.parent.name}-batch\n")
+    batch_path.write_text(f"vm,nic,flow,probe,note\n{request['vm']},{request['nic']},{text},,{note}-batch\n")
     commands: list[list[str | pathlib.Path]] = [
-        ["trace", "--vm", request["vm"], "--nic", request["nic"], "--flow", text, "--packet-cap", "20", "--note", f"flow-0#{binary.parent.name}-trace"],
-        ["rerun", trace_id, "--packet-cap", "20", "--note", f"flow-0#{binary.parent.name}-rerun"], ["batch", batch_path, "--packet-cap", "20"],
+        ["trace", "--vm", request["vm"], "--nic", request["nic"], "--flow", text, "--packet-cap", "20", "--note", f"{note}-trace"],
+        ["rerun", trace_id, "--packet-cap", "20", "--note", f"{note}-rerun"], ["batch", batch_path, "--packet-cap", "20"],
         ["watch", trace_id], ["cancel", trace_id], ["get", trace_id, "--evidence"], ["get", trace_id, "-o", "markdown"], ["status"],
         ["list", "--outcome", "dropped", "--since", "1h", "--limit", "0"], ["list", "--switch", "router-1", "-o", "json"], ["incidents", "--period", "24h"],
         ["inventory", "get", request["vm"]], ["member", "list"], ["parse-flow", text], ["backup", lab.directory / "later.backup"]]
@@ -76,7 +78,8 @@ def run_upgrade(binary_directory: pathlib.Path, directory: pathlib.Path, seed: i
     record = RecordWriter(directory / "record.jsonl.gz")
     old_binary, new_binary, installed_binary = earlier_directory / "hoptrace", binary_directory / "hoptrace", directory / "hoptrace"
     shutil.copy(old_binary, installed_binary)
-    with Lab(earlier_directory, directory, network.build_scenario(flows), record, ["--seed", str(seed), "--hoptrace-binary", installed_binary]) as lab:
+    with Lab(earlier_directory, directory, network.build_scenario(flows), record,
+             ["--seed", str(seed), "--hoptrace-binary", installed_binary, "--capture"]) as lab:
         status = lab.get_status()
         record.append("setup", run="upgrade", flows=flows, status=status)
         with Workload(lab.client, status["requests"], TRACES_PER_SECOND, seed) as workload:
@@ -86,15 +89,19 @@ def run_upgrade(binary_directory: pathlib.Path, directory: pathlib.Path, seed: i
             export_final_traces(lab.client, old_ids)
             old_exports = export_traces(old_binary, lab, old_ids)
             run_command(old_binary, lab, "backup", lab.directory / "earlier.backup").check_returncode()
-            installed_binary.unlink()
-            shutil.copy(new_binary, installed_binary)
-            lab.inject_fault(f"kill collector=all duration={COLLECTOR_OUTAGE}s")
-            lab.inject_fault("restart controller=all")
+            steps = [("controller-1", new_binary), ("controller-2", new_binary), ("controller-1", old_binary), ("controller-3", new_binary),
+                     ("controller-1", new_binary), *((f"collector-{number + 1}", new_binary) for number in range(network.COLLECTOR_COUNT))]
+            for node, binary in steps:
+                installed_binary.unlink()
+                shutil.copy(binary, installed_binary)
+                lab.inject_fault(f"restart {node.partition('-')[0]}={node}")
+                time.sleep(STEP_INTERVAL)
             time.sleep(LOAD_DURATION)
         for submission in old_submissions:
             lab.client.call_with_retries("CreateTrace", submission.body)
         compare_exports(record, lab, new_binary, old_exports)
-        record_final_state(lab, lab.client, workload.trace_ids)
         for binary in (old_binary, new_binary):
-            exercise_commands(record, lab, binary, status["requests"]["flow-0"], old_ids[0])
+            exercise_commands(record, lab, binary, old_submissions[0].body["request"], old_ids[0])
+        record_final_state(lab, lab.client, [trace["id"] for trace in list_all_traces(lab.client)])
+    record_captures(record, lab.directory, status, flows)
     record.close()

@@ -46,6 +46,7 @@ LARGE_MIX = RequestMix(packet_caps=(1000, 16384, 16384), mark_rates=(1000,), dea
 PROBE_MIX = RequestMix(packet_caps=(5, 40, 120), mark_rates=(10, 50), deadlines=(25, 45), skew=0.5, probe_probability=0.85)
 SHORT_DEADLINE_MIX = RequestMix(packet_caps=(10, 40, 200), mark_rates=(10, 40), deadlines=(5, 7, 9), skew=0, window=4)
 SMALL_CAP_MIX = RequestMix(packet_caps=(2, 4, 9, 18, 40, 90, 300), mark_rates=(1, 3, 10, 30), deadlines=(25, 60), skew=0.4, window=12)
+RARE_LOSS_MIX = RequestMix(packet_caps=(20, 40), mark_rates=(2, 4), deadlines=(60,), skew=0)
 PEAK_MIX = RequestMix(packet_caps=(300,), mark_rates=(1, 2), deadlines=(180,), skew=0.2, window=100)
 
 
@@ -189,16 +190,21 @@ def list_all_traces(client: Client) -> list[Json]:
             return traces
 
 
-def record_final_state(lab: Lab, client: Client, trace_ids: Iterable[str]) -> None:
-    """Waits for trace_ids to finish, then records the list of all traces and what is left at the switches."""
+def record_final_lists(client: Client, trace_ids: Iterable[str]) -> None:
+    """Waits for trace_ids to finish, then records the list of all traces and the incidents."""
     export_final_traces(client, trace_ids)
-    lab.record.append("final_list", traces=[[trace["id"], trace["request"].get("note")] for trace in list_all_traces(client)])
+    client.record.append("final_list", traces=[[trace["id"], trace["request"].get("note")] for trace in list_all_traces(client)])
     for server in client.servers:
         for filters in [{"outcome": outcome} for outcome in OUTCOMES] + [{"switch_id": f"router-{number}"} for number in range(ROUTER_COUNT)]:
             record_listing(client, server, filters, timeout=20)
         status, response = client.call(server, "ListIncidents", {"limit": 1000}, timeout=20)
         if status == 200:
-            lab.record.append("final_incidents", server=server, incidents=response.get("incidents", []))
+            client.record.append("final_incidents", server=server, incidents=response.get("incidents", []))
+
+
+def record_final_state(lab: Lab, client: Client, trace_ids: Iterable[str]) -> None:
+    """Records the final lists, and what is left at the lab's switches."""
+    record_final_lists(client, trace_ids)
     deadline = time.monotonic() + RULE_RELEASE_TIMEOUT
     while (switches := lab.get_status()["switches"])["agents"]["trace_rule_count"] and time.monotonic() < deadline:
         time.sleep(1)
