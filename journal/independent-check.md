@@ -191,7 +191,7 @@ without marked packets, or real hosts. `upgrade` followed the steps of 0.2.0, wi
 | After all controllers were killed, every `resume_token` got `failed_precondition`. | The token has the number of vouches, read from the Raft term. A restart of all members added the same step, so that tags are skipped. | Fixed: a vouch adds 2^48, and a restart 2^32. Tags skip after either. The price: a stream no longer notices that all disks were rolled back together, which the manual forbids. |
 | Behind the compact mark, a denial ended traces after 5 to 15 marks instead of 16. | The denying hop counts the visits of every trace of the flow. | Fixed: the first hop must have marked 16. |
 | `hop_unreachable` for a first hop that had not answered for 8 to 66 ms, long before the deadline, in 7 of 3,109 traces. | The trace stopped waiting for records when the connection closed, and the missing report then took that cause. | Fixed: it waits until the switch answers or is down. 0 of 1,669 afterwards. Four sweeps of one or two restarts did not reproduce it; it needs held records that the first restart outlives without its watermark. |
-| A lossy link after a NAT or a load balancer is `mark_unverified`, in 4 of 111 traces without a tracer fault. | Not found. All had per-trace arming and competing traces. | Listed in the README. |
+| A lossy link is `mark_unverified`, in 6 of 170 traces without a tracer fault. | The first four had per-trace arming and a translating sender, which was chance. Each path has over 4 routers and no declared failover groups. In those three runs, 51 of 166 traces of such a link ended so, against 8 of 353 on shorter paths. | Already in the README. |
 | A `no_loss` states a period that ends 0.4 s before its last mark. | Probably the uncertain clock of a collector that was cut off. | Listed. |
 | A reply direction without marks has a node at a load balancer, in 2 verdicts. | A predicted origin restarted before its final report. | Listed. |
 | With agents of 0.3.0, the upgrade turns a denial behind a load balancer into `delivered_elsewhere`, and lossy links into `mark_unverified`. | Those agents report no floods and keep no fingerprints. | The changelog says so. It lasts until the agents are upgraded. |
@@ -218,5 +218,6 @@ A wrong guess: a zone is not down at once, but after `--switch-down-after` like 
 | With the fixes: `bulk`, `restarts-per-trace` | 1780377175 | 3,815 | None |
 | `operator`, `upgrade` | 73370145 | 1,304 | None |
 | `compact-per-trace` | 1508776445 | 971 | 3 `conclusiveness` |
+| `compact-ahead`, `late-records` | 454944208 | 1,712 | 2 `conclusiveness` |
 
 In `bulk`, the busiest switch got 150 batch marks a second over 5 s, of a budget of 180. 11,751 batch attempts were refused, and no interactive one.
