@@ -25,3 +25,5 @@ On 3 cores of a busy Xeon VM.
 | The heap of a history with 600 causes in each of 1,500 minutes | 14.0 MB |
 | `CountDrops`, from 1 thread; from 3 threads on one series | 135 ns; 254 ns |
 | The report of that whole day | 35 to 38 ms |
+| A guest's send that the host's firewall drops, without the kernel's program; with it (medians of 5 alternating runs) | 4.69 µs (4.40 to 4.89); 5.18 µs (4.70 to 5.44) |
+| TCP segments that two guests lose to a shaper, or to a firewall, with offloads | Equal to the history's count |

@@ -122,3 +122,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The controllers' databases have differed; check the disk and memory of the controller that the logs name.
+      - alert: HoptraceSwitchDropsRise
+        # A tenant's own rules and addresses can cause the other reasons. A steady shaper stays below 5 times its earlier rate.
+        expr: >
+          sum by (switch, reason) (rate(hoptrace_agent_dropped_packets_total{
+            reason=~"queue_full|connection_table_full|connection_tracking|no_neighbor|port_down|tunnel_error|bad_tunnel_checksum"}[5m])) > 100
+          unless sum by (switch, reason) (rate(hoptrace_agent_dropped_packets_total[5m]))
+            < 5 * sum by (switch, reason) (rate(hoptrace_agent_dropped_packets_total[6h] offset 1h))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.switch }} drops {{ $value | humanize }} packets a second for {{ $labels.reason }}; 'hoptrace drops --switch {{ $labels.switch }}' has the ports."

@@ -53,8 +53,9 @@ tests:
       - {series: 'hoptrace_collector_verdicts_total{outcome="inconclusive", reason="hop_unreachable"}', values: 0+100x40}
       - {series: hoptrace_certificate_expiry_timestamp_seconds, values: 86400x40}
       - {series: hoptrace_controller_switch_certificate_expiry_timestamp_seconds, values: 86400x40}
+      - {series: 'hoptrace_agent_dropped_packets_total{switch="host-1", reason="queue_full"}', values: 0+12000x40}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 35m, exp_samples: [{labels: "{}", value: 20}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 35m, exp_samples: [{labels: "{}", value: 21}]}
 
   - name: a second corruption leaves the counter of the restarted controller at 1
     interval: 1m
@@ -64,3 +65,12 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="HoptraceStoreCorrupt"})', eval_time: 90m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="HoptraceStoreCorrupt"})', eval_time: 110m, exp_samples: [{value: 1}]}
+
+  - name: drops raise an alert only if they rise, and not for a tenant's rule
+    interval: 1m
+    input_series:
+      - {series: 'hoptrace_agent_dropped_packets_total{switch="rising", reason="queue_full"}', values: 0+600x470 282000+60000x30}
+      - {series: 'hoptrace_agent_dropped_packets_total{switch="steady", reason="queue_full"}', values: 0+60000x500}
+      - {series: 'hoptrace_agent_dropped_packets_total{switch="denying", reason="acl_deny"}', values: 0x470 0+60000x30}
+    promql_expr_test:
+      - {expr: 'count by (switch) (ALERTS{alertname="HoptraceSwitchDropsRise", alertstate="firing"})', eval_time: 495m, exp_samples: [{labels: '{switch="rising"}', value: 1}]}

@@ -77,6 +77,9 @@ func TestDashboardAndAlertsUseOnlyExportedSeries(t *testing.T) {
 		}
 	}
 	for _, selector := range selectorPattern.FindAllStringSubmatch(strings.Join(queries, "\n"), -1) {
+		if strings.HasPrefix(selector[1], "hoptrace_agent_") {
+			continue // TestDropHistoryFollowsAPortToAnotherNetwork looks these up at a running agent.
+		}
 		labels := exactLabelPattern.FindAllString(selector[2], -1)
 		if !slices.ContainsFunc(strings.Split(metrics, "\n"), func(series string) bool {
 			hasName := strings.HasPrefix(series, selector[1]+"{") || strings.HasPrefix(series, selector[1]+" ")

@@ -244,6 +244,9 @@ func TestPackagedFilesMatchPrograms(t *testing.T) {
 		t.Fatal("the alert rules name no metric")
 	}
 	for _, name := range metricNames {
+		if strings.HasPrefix(name, "hoptrace_agent_") {
+			continue // TestDropHistoryFollowsAPortToAnotherNetwork looks these up at a running agent.
+		}
 		testrequire.WaitUntil(t, testTimeout, "a node exports "+name, func() bool {
 			return regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(controller.getMonitoringPage("/metrics") + collector.getMonitoringPage("/metrics"))
 		})

@@ -49,6 +49,18 @@ func (p *Process) registerMetrics() {
 	addCounter("gap_records_total", "Records that were declared as gaps.", func(s agent.Stats) uint64 { return s.DiscardedRecordCount })
 	addCounter("marked_packets_total", "Packets that this switch marked.", func(s agent.Stats) uint64 { return s.MarkedPacketCount })
 	addCounter("corrupt_marks_total", "Packets that arrived with a corrupt mark.", func(s agent.Stats) uint64 { return s.CorruptMarkCount })
+	p.Registry.MustRegister(prometheus.CollectorFunc(p.collectDropTotals))
+}
+
+var droppedPacketsMetric = prometheus.NewDesc(MetricPrefix+"dropped_packets_total", "Packets that the switch has dropped, marked or not.", []string{"switch", "reason"}, nil)
+
+// collectDropTotals gives a series only to the reasons that have occurred, because a fleet has tens of thousands of switches.
+func (p *Process) collectDropTotals(metrics chan<- prometheus.Metric) {
+	if tracer := p.serving.Load(); tracer != nil {
+		for reason, count := range tracer.GetDropTotals() {
+			metrics <- prometheus.MustNewConstMetric(droppedPacketsMetric, prometheus.CounterValue, float64(count), p.options.switchID, reason.String())
+		}
+	}
 }
 
 // serveMetrics serves the metrics address, if there is one, until ctx ends.

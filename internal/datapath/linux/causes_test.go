@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/curiocloud/hoptrace/flow"
@@ -87,7 +88,9 @@ func TestDropHasTheKernelsCause(t *testing.T) {
 				return err
 			}))
 			defer socket.Close()
+			sentCount := 0
 			send := func() {
+				sentCount++
 				_, err := socket.WriteTo(make([]byte, 300), net.UDPAddrFromAddrPort(netip.AddrPortFrom(tuple.Destination, tuple.DestinationPort)))
 				requireSuccess(t, err)
 			}
@@ -128,6 +131,9 @@ func TestDropHasTheKernelsCause(t *testing.T) {
 					t.Fatalf("the drop is %q, expected %q", actual, test.expected)
 				}
 			}
+			// The drop history has the unmarked datagrams too, without a rule or the frame's addresses.
+			reason, _, _ := strings.Cut(strings.NewReplacer("acl_deny", "netfilter", "forwarding_database: the", "unknown:").Replace(test.expected), ":")
+			faulty.waitForDrops(" "+reason, 1, func() int { return sentCount - 1 })
 		})
 	}
 }

@@ -60,6 +60,7 @@ type datapath struct {
 	tracepoints tracepointUse
 	paths       *pathmtu.Table
 	ovnReader   ovn.Reader
+	drops       dropCollector
 
 	liveness livenessChecks
 	// flushMutex is held during a flush of events.
@@ -155,6 +156,9 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		Datapath: d, Offload: d, DefersHooks: true, CountsPrefixes: true, AcceptsProbeProtocol: true, HasFingerprints: true, FingerprintRings: d,
 		HasCompactMarks: true, Clock: d.clock, DatapathUptime: d.clock.Now(),
 	}
+	if err := d.startDropHistory(ctx, &agentConfig); err != nil {
+		return err
+	}
 	return process.Serve(ctx, agentConfig, func(ctx context.Context, tracer *agent.Agent) error {
 		d.tracer = tracer
 		return d.runDatapath(ctx, process.GetListenPort())
@@ -187,6 +191,7 @@ func (d *datapath) runDatapath(ctx context.Context, listenPort uint16) error {
 	group.Go(func() error { return d.runPortNameChecks(ctx) })
 	group.Go(func() error { return d.paths.Run(ctx) })
 	group.Go(func() error { return d.runKeyExpiry(ctx) })
+	group.Go(func() error { return d.runDropCollections(ctx) })
 	err := group.Wait()
 	if d.flushEvents(eventContext) == nil {
 		d.tracer.EndOffers()

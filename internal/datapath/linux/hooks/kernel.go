@@ -27,6 +27,7 @@ type kernelLayout struct {
 	// These are offsets in struct skb_shared_info, net_device and net.
 	segmentationSize, segmentationType, deviceIndex, deviceState, deviceMTU, deviceNamespace, namespaceCookie int
 	queues                                                                                                    queueLayout
+	drops                                                                                                     dropLayout
 	// reasonNames and subsystemNames are the enumerators of drop reasons without their prefixes. Their numbers change
 	// between versions.
 	reasonNames, subsystemNames map[uint32]string
@@ -82,6 +83,12 @@ func loadKernelLayout() (*kernelLayout, error) {
 		qdiscFlags: findOffset("Qdisc", "flags"), qdiscLength: findOffset("Qdisc", "q") + findOffset("qdisc_skb_head", "qlen"), qdiscPrivateData: findOffset("Qdisc", "privdata"),
 		ringProducer: findOffset("ptr_ring", "producer"), ringEntryCount: findOffset("ptr_ring", "size"), ringEntries: findOffset("ptr_ring", "queue"),
 		transmitQueueSize: int(findStruct("netdev_queue").Size), ringSize: int(findStruct("ptr_ring").Size),
+	}
+	tunnelInfo := findOffset("metadata_dst", "u")
+	k.drops = dropLayout{
+		etherType: findOffset("sk_buff", "protocol"), routeDevice: findOffset("dst_entry", "dev"),
+		tunnelID:          tunnelInfo + findOffset("ip_tunnel_info", "key") + findOffset("ip_tunnel_key", "tun_id"),
+		tunnelOptionsSize: tunnelInfo + findOffset("ip_tunnel_info", "options_len"), tunnelOptions: tunnelInfo + int(findStruct("ip_tunnel_info").Size),
 	}
 	if connection := new(btf.Struct); types.TypeByName("nf_conn", &connection) == nil {
 		k.connectionZone, _ = findMember(connection.Members, "zone")
@@ -165,10 +172,12 @@ func isIgnoredFrameReason(name string) bool {
 	return name == "OTHERHOST" || name == "PACKET_SOCK_ERROR"
 }
 
+// subsystemShift is the position of the subsystem in a drop reason.
+const subsystemShift = 16
+
 // GetReasonName returns the kernel's name of Event.Reason, such as "QDISC_DROP". The reason of a subsystem is that
 // subsystem's name and the reason's number, such as "OPENVSWITCH_1".
 func (h *Hooks) GetReasonName(reason uint32) string {
-	const subsystemShift = 16
 	if subsystem := reason >> subsystemShift; subsystem != 0 {
 		return fmt.Sprintf("%s_%d", h.kernel.subsystemNames[subsystem], uint16(reason))
 	}

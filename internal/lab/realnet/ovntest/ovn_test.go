@@ -179,6 +179,7 @@ func traceAcrossOVN(t *testing.T) {
 		})
 	}
 	requireSuccess(t, traces.Wait())
+	c.checkDropHistory()
 	c.checkProbeRefusal()
 	capture.Kill()
 	c.checkMarkedHeaders(c.hosts[1].getPath("underlay.pcap"))

@@ -1,0 +1,32 @@
+package ovntest
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// checkDropHistory follows the traces of tracedFlows. Each VM has had packets denied at its own host.
+func (c *cloud) checkDropHistory() {
+	for switchID, expectedPorts := range map[string][]string{"hv1": {"vm1/eth0>"}, "hv2": {">vm2/eth0", ">vm3/eth0"}} {
+		// The exit status tells only what the output has too.
+		output, _ := c.hosts[0].runCommand("hoptrace drops --retry-timeout 150s -o json --switch " + switchID)
+		response := &pb.ListDropsResponse{}
+		requireSuccess(c, protojson.Unmarshal([]byte(output), response))
+		history := response.GetHistories()[0]
+		c.Logf("the drops of %s: {%v}", switchID, history)
+		if !*reportsDrops {
+			if len(history.GetSeries()) > 0 || history.GetGaps()[0].GetCause() != pb.DropGapCause_gap_unsupported {
+				c.Errorf("%s has a drop history, although the kernel does not show the drops", switchID)
+			}
+			continue
+		}
+		for _, ports := range expectedPorts {
+			if !slices.ContainsFunc(history.GetSeries(), func(series *pb.DropSeries) bool { return series.GetFromPort()+">"+series.GetToPort() == ports }) {
+				c.Errorf("the drops of %s have no series %s", switchID, ports)
+			}
+		}
+	}
+}
