@@ -27,3 +27,6 @@ On 3 cores of a busy Xeon VM.
 | The report of that whole day | 35 to 38 ms |
 | A guest's send that the host's firewall drops, without the kernel's program; with it (medians of 5 alternating runs) | 4.69 µs (4.40 to 4.89); 5.18 µs (4.70 to 5.44) |
 | TCP segments that two guests lose to a shaper, or to a firewall, with offloads | Equal to the history's count |
+| With the fleet of `peak` and one flow, 21 calls each: the command line; the API; the page | Medians of 38, 29 and 29 ms. The slowest, 470 ms, was from the command line |
+
+Not measured: a query beside the traces of `peak`, and the whole way of a report with a full day.
