@@ -124,6 +124,7 @@ func (a *Agent) markPacket(s *sampler, counted flowCount, packet *Packet) Visit 
 	visit := newVisit(s.trace, s.makeNextMark())
 	a.appendRecord(visit, s.makeArriveEvent(), counted, packet)
 	a.countMark(s, now)
+	a.noteMarkedConnection(s, packet)
 	return visit
 }
 

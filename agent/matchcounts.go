@@ -34,6 +34,7 @@ type matchHistory struct {
 	windowOffset time.Duration
 	// hasUnrequestedPackets is as in pb.SamplerStatus.
 	hasUnrequestedPackets bool
+	enclosure             enclosure
 }
 
 // updateMatchHistory accounts for the packets since its last call. It must follow each change of s.canMark.
@@ -53,6 +54,12 @@ func (a *Agent) updateMatchHistory(s *sampler) {
 	if h.canMark || (s.markedCount > 0 && a.now() < h.slotTime) {
 		h.current.markable += addedCount - addedUnmarkableCount
 	}
+	if !h.canMark {
+		h.enclosure.pausedCount += addedCount
+	}
+	if h.canMark != s.canMark() {
+		a.notePauseBoundary(s, s.canMark())
+	}
 	h.current.matched, h.unmarkableCount, h.canMark = matchedCount, h.unmarkableCount+addedUnmarkableCount, s.canMark()
 	h.slotTime = s.slotTime
 }
@@ -61,9 +68,9 @@ func (a *Agent) updateMatchHistory(s *sampler) {
 func (h *matchHistory) noteMark(markNumber uint32, windowOffset time.Duration) {
 	if markNumber == 1 || markNumber == h.discoveryCount+1 {
 		h.atStart = matchTotals{max(1, h.current.matched) - 1, max(1, h.current.markable) - 1}
-		h.windowOffset = windowOffset
+		h.windowOffset, h.enclosure = windowOffset, enclosure{}
 	}
-	h.atMark = h.current
+	h.atMark, h.enclosure.pausedCountAtMark = h.current, h.enclosure.pausedCount
 }
 
 func (a *Agent) describeMatches(s *sampler, status *pb.SamplerStatus) {
@@ -74,6 +81,7 @@ func (a *Agent) describeMatches(s *sampler, status *pb.SamplerStatus) {
 	a.updateMatchHistory(s)
 	status.DatapathUnmarkableCount = s.history.unmarkableCount
 	status.SampleMatches, status.TailMatches = s.history.atMark.encodeSince(s.history.atStart), s.history.current.encodeSince(s.history.atMark)
+	status.EnclosedMatches = s.history.describeEnclosed(status.GetSampleMatches())
 	status.HasUnrequestedPackets = s.history.hasUnrequestedPackets || (s.follower != nil && s.follower.hasIdlePackets())
 	if s.markedCount > 0 {
 		endTime := s.closeTime

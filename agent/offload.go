@@ -114,6 +114,7 @@ func (a *Agent) ArriveMarked(assigned mark.Mark, packet *Packet) Visit {
 		a.countOfferedMark(s, min(max(packet.Time, s.offer.offered.StartTime), now))
 		a.offerInTurn(s, now)
 	}
+	a.noteMarkedConnection(s, packet)
 	return visit
 }
 

@@ -54,3 +54,8 @@ followed after a status and a store write: 1.0 and 1.3 s in the two traces, and 
 | **That, if the flow is already sending, has one exit and 10 or more marks a second** | Chosen. With a store delay of 300 ms, 6 of 6 simulated traces are `no_loss`, from 0. |
 
 The replies of that wait are now before the period, like those before the sampler opened. If the flow began during the trace they still count as missed.
+
+Under a heavier load, 1 of 28 traces still failed, now forward: late grants paused marking for 1.9 s in the middle of the sample. The counts covered that pause, but not the 3.8% before each connection's
+first mark and after its last, and the proof had only the totals, so it took those packets for the pause's. The sampler now reads the counters of its marked connections at both ends of a pause, and reports how many of
+the pause's packets lie between two marks of their connection (`enclosed_matches`). A connection that exists only in the pause stays uncovered. With 16 connections and a store outage of 5.5 s,
+6 of 6 simulated traces are `no_loss`, from 0. Counting the packets without a flow counter in the kernel would have explained only those before the first marks, which were 41 of 405.

@@ -28,9 +28,11 @@ import (
 const iperfPort = 5201
 
 // The modes of BenchmarkPath. With unarmedMode the agents have --arm-ahead=false, and with otherFlowMode they
-// trace another flow between the same guests. countingMode is tracingMode with one mark for each flow.
+// trace another flow between the same guests. countingMode is tracingMode with one mark for each flow, so that it splits no
+// further buffer. With foreignMode only two other hosts have agents, which are idle.
 const (
 	offMode       = "off"
+	foreignMode   = "foreign"
 	emptyMode     = "empty"
 	idleMode      = "idle"
 	unarmedMode   = "idle-unarmed"
@@ -43,25 +45,24 @@ const (
 type cost map[string]float64
 
 // BenchmarkPath measures two hosts in each mode. An iteration is one round of all modes; use -benchtime=15x. Each figure
-// is the median of the rounds, and the percentage that of the change from offMode in the same round. The programs of both
-// hosts run on one kernel and also see the guest's transmission, so a packet passes 16 tracepoint programs where two
-// machines would run 6.
+// is the median of the rounds, and the percentages those of the changes from offMode and from foreignMode in the same round.
+//
+// The hosts share a kernel, so each agent's tracepoints also run for the guest, the router and the other host. The first
+// percentage includes that cost, which separate machines do not have. The second excludes it, together with the kernel's
+// dispatch of each host's own tracepoints. The cost on separate machines lies between them.
 func BenchmarkPath(b *testing.B) {
-	requireLinuxHost(b, "iperf3", "ping", "ethtool")
+	requireLinuxHost(b, "iperf3", "ping")
 	b.Run("Geneve", func(b *testing.B) {
-		measureModes(b, startPair(b), offMode, emptyMode, idleMode, unarmedMode, otherFlowMode, countingMode, tracingMode)
+		measureModes(b, startPair(b), emptyMode, idleMode, unarmedMode, otherFlowMode, countingMode, tracingMode)
 	})
-	// Here each mark is compact, and the underlay segments every buffer.
+	// Here each mark is compact. The programs see whole buffers, as they do on NICs with segmentation and receive offload.
 	b.Run("VXLAN", func(b *testing.B) {
-		measureModes(b, buildOverlay(b, overlayConfig{}).getEnds(), offMode, idleMode, countingMode, tracingMode)
-	})
-	// The receiver joins the segments before its programs run, as the driver of a physical NIC does. A veth interface does that only
-	// if its peer has no segmentation offload.
-	b.Run("VXLANWithReceiveOffload", func(b *testing.B) {
 		o := buildOverlay(b, overlayConfig{})
-		runCommands(b, o.router, "ethtool --offload uplink1 tso off")
-		runCommands(b, o.hosts[1].Namespace, "ethtool --offload eth0 gro on")
-		measureModes(b, o.getEnds(), offMode, idleMode, countingMode, tracingMode)
+		requireSuccess(b, o.router.RunIP("link set uplink1 gso_max_segs 65535"))
+		measureModes(b, o.getEnds(), idleMode, countingMode, tracingMode)
+	})
+	b.Run("VXLANWithoutReceiveOffload", func(b *testing.B) {
+		measureModes(b, buildOverlay(b, overlayConfig{}).getEnds(), idleMode, countingMode, tracingMode)
 	})
 }
 
@@ -86,9 +87,15 @@ func measureModes(b *testing.B, hosts [2]*pairedHost, modes ...string) {
 	tuple.Protocol = flow.UDP
 	client, server = dialAddresses(b, hosts, flow.UDP, netip.AddrPortFrom(tuple.Source, tuple.SourcePort), netip.AddrPortFrom(tuple.Destination, tuple.DestinationPort))
 	sendPacket, costs := newSender(b, client, server, 64), map[string][]cost{}
+	foreignHosts := startPair(b)
+	modes = append([]string{offMode, foreignMode}, modes...)
 	for b.Loop() {
 		for _, mode := range modes {
-			stop := startMode(b, hosts, mode, tuple)
+			agentHosts := hosts
+			if mode == foreignMode {
+				agentHosts = foreignHosts
+			}
+			stop := startMode(b, agentHosts, mode, tuple)
 			costs[mode] = append(costs[mode], measureCost(b, hosts[0], sendPacket, sendBuffer))
 			stop()
 		}
@@ -96,16 +103,26 @@ func measureModes(b *testing.B, hosts [2]*pairedHost, modes ...string) {
 	for _, mode := range modes {
 		line := mode
 		for _, unit := range slices.Sorted(maps.Keys(costs[mode][0])) {
-			var values, changes []float64
-			for round, measured := range costs[mode] {
-				values, changes = append(values, measured[unit]), append(changes, 100*(measured[unit]/costs[offMode][round][unit]-1))
+			var values []float64
+			for _, measured := range costs[mode] {
+				values = append(values, measured[unit])
 			}
 			slices.Sort(values)
-			slices.Sort(changes)
-			line += fmt.Sprintf("; %.2f (%.2f to %.2f) %s, %+.1f%%", values[len(values)/2], values[0], values[len(values)-1], unit, changes[len(changes)/2])
+			line += fmt.Sprintf("; %.2f (%.2f to %.2f) %s, %+.1f%%, %+.1f%%", values[len(values)/2], values[0], values[len(values)-1], unit,
+				computeMedianChange(costs[offMode], costs[mode], unit), computeMedianChange(costs[foreignMode], costs[mode], unit))
 		}
 		b.Log(line)
 	}
+}
+
+// computeMedianChange returns the median, over the rounds, of the percentage by which unit of costs exceeds that of baselines.
+func computeMedianChange(baselines, costs []cost, unit string) float64 {
+	var changes []float64
+	for round, measured := range costs {
+		changes = append(changes, 100*(measured[unit]/baselines[round][unit]-1))
+	}
+	slices.Sort(changes)
+	return changes[len(changes)/2]
 }
 
 // detachSocket replaces connection by a blocking socket, whose packets do not wake Go's poller.

@@ -55,7 +55,7 @@ var sampleRepresentative = premise[directionQuestion]{"SampleRepresentative", pb
 }}
 
 func (a *Analysis) isRepresentative(sample *Sample) bool {
-	return a.isRepresentativeWithPause(sample, a.estimatePausedShare(sample))
+	return a.isRepresentativeWithPause(sample, a.estimateUnverifiedPause(sample))
 }
 
 // isRepresentativeWithPause reports whether sample stands for the flow if pausedShare of the flow could not be marked.

@@ -25,7 +25,7 @@ var flowCovered = premise[directionQuestion]{"FlowCovered", pb.InconclusiveReaso
 		return fact.Result{}
 	}
 	matches := q.sumMatches(q.sample)
-	uncoveredCount := min(matches.unmarkableCount, q.countUnverified(q.sample, matches)) + matches.unwatchedCount
+	uncoveredCount := min(max(0, matches.unmarkableCount-q.countVerifiedUnmarkable(q.sample)), q.countUnverified(q.sample, matches)) + matches.unwatchedCount
 	totalCount := max(1, matches.periodCount+matches.unwatchedCount)
 	share := min(1, uncoveredCount/totalCount)
 	if isCovered(uncoveredCount, totalCount, q.sample.CountPackets(pb.Fate_delivered)) {
@@ -170,4 +170,30 @@ func (a *Analysis) countUnverified(sample *Sample, matches matchSums) float64 {
 	anchoredCount, anchoredUncertainCount := a.sumAnchoredCounts(sample)
 	return min(max(0, matches.countableCount-float64(counts.GetEnteredCount()))+doubtfulCount,
 		max(0, matches.periodCount-float64(anchoredCount))+float64(counts.GetMissingCount()+anchoredUncertainCount))
+}
+
+// countVerifiedUnmarkable returns how many of the unmarkable packets of sample lie between two marks of their connection, where
+// the counts show them delivered. It is 0 unless one sampler has made the whole sample, and has closed.
+func (a *Analysis) countVerifiedUnmarkable(sample *Sample) float64 {
+	if len(sample.Origins) != 1 || len(sample.Origins[0].Reports) != 1 || sample.End != nil || (sample.Direction == pb.Direction_reply && a.hasChangedReplies()) {
+		return 0
+	}
+	report := sample.Origins[0].Reports[0]
+	enclosed := report.GetEnclosedMatches()
+	if enclosed == nil || report.CloseTime == nil || !a.FindSampleInterval(sample).Start.Precedes(a.findReportMarks(sample, &sample.Origins[0], report).Start) {
+		return 0
+	}
+	counts, _ := a.sumBalances(sample)
+	anchoredCount, uncertainCount := a.sumAnchoredCounts(sample)
+	unanchoredCount := max(0, float64(enclosed.GetMatchedCount())-float64(anchoredCount))
+	return max(0, float64(enclosed.GetUnmarkableCount())-unanchoredCount-float64(counts.GetMissingCount()+uncertainCount))
+}
+
+// estimateUnverifiedPause returns the part of estimatePausedShare that countVerifiedUnmarkable leaves.
+func (a *Analysis) estimateUnverifiedPause(sample *Sample) float64 {
+	pausedShare, verifiedCount := a.estimatePausedShare(sample), a.countVerifiedUnmarkable(sample)
+	if verifiedCount == 0 {
+		return pausedShare
+	}
+	return pausedShare * (1 - verifiedCount/max(verifiedCount, a.sumMatches(sample).unmarkableCount))
 }

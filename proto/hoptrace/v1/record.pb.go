@@ -1866,6 +1866,9 @@ type SamplerStatus struct {
 	DatapathUnmarkableCount uint64 `protobuf:"varint,121,opt,name=datapath_unmarkable_count,json=datapathUnmarkableCount,proto3" json:"datapath_unmarkable_count,omitempty"`
 	// With sampler_unsupported: the switch can mark, and closed the sampler at a grant that it could not verify. error says why.
 	HasRefusedGrant bool `protobuf:"varint,70,opt,name=has_refused_grant,json=hasRefusedGrant,proto3" json:"has_refused_grant,omitempty"`
+	// For a wildcard: those of sample_matches from the first to the last mark of each connection. Its unmarkable_count is a lower
+	// bound, and it is absent if that is 0.
+	EnclosedMatches *MatchCounts `protobuf:"bytes,300,opt,name=enclosed_matches,json=enclosedMatches,proto3" json:"enclosed_matches,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2087,6 +2090,13 @@ func (x *SamplerStatus) GetHasRefusedGrant() bool {
 		return x.HasRefusedGrant
 	}
 	return false
+}
+
+func (x *SamplerStatus) GetEnclosedMatches() *MatchCounts {
+	if x != nil {
+		return x.EnclosedMatches
+	}
+	return nil
 }
 
 // MatchCounts is the packets that matched a sampler in some period.
@@ -2562,7 +2572,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\fDiscardCount\x12%\n" +
 	"\x04drop\x18\x01 \x01(\v2\x11.hoptrace.v1.DropR\x04drop\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\tR\x04port\x12!\n" +
-	"\fpacket_count\x18\x03 \x01(\x04R\vpacketCount\"\xf5\t\n" +
+	"\fpacket_count\x18\x03 \x01(\x04R\vpacketCount\"\xbb\n" +
+	"\n" +
 	"\rSamplerStatus\x12\x1d\n" +
 	"\n" +
 	"sampler_id\x18\x01 \x01(\x06R\tsamplerId\x12/\n" +
@@ -2595,7 +2606,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x17has_unrequested_packets\x18? \x01(\bR\x15hasUnrequestedPackets\x12\x1b\n" +
 	"\tcan_probe\x18x \x01(\bR\bcanProbe\x12:\n" +
 	"\x19datapath_unmarkable_count\x18y \x01(\x04R\x17datapathUnmarkableCount\x12*\n" +
-	"\x11has_refused_grant\x18F \x01(\bR\x0fhasRefusedGrantB\f\n" +
+	"\x11has_refused_grant\x18F \x01(\bR\x0fhasRefusedGrant\x12D\n" +
+	"\x10enclosed_matches\x18\xac\x02 \x01(\v2\x18.hoptrace.v1.MatchCountsR\x0fenclosedMatchesB\f\n" +
 	"\n" +
 	"_open_timeB\r\n" +
 	"\v_close_timeB\x18\n" +
@@ -2772,11 +2784,12 @@ var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	24, // 22: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
 	20, // 23: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
 	20, // 24: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	20, // 25: hoptrace.v1.SamplerStatus.enclosed_matches:type_name -> hoptrace.v1.MatchCounts
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_record_proto_init() }
