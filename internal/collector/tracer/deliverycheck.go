@@ -38,6 +38,11 @@ func (t *Tracer) checkDeliveries() {
 	if !t.compact.isUsed || t.loss.signTime != unset || !t.loss.hasDelivery {
 		return
 	}
+	if t.hasOrigin(func(o *origin) bool { return o.sampler.GetCompetingTraceCount() > 0 }) {
+		// The deliveries then include the marks of other traces, so only the records can show a loss.
+		t.noteLossSign(t.now)
+		return
+	}
 	if c.state == checkIdle && t.now >= c.computeDueTime() {
 		c.state, c.stateTime = checkReadingMarks, t.now
 	}

@@ -171,6 +171,9 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	case pb.InconclusiveReason_nic_not_found:
 		return c.trace.StaleInventory || c.hasSwitchFault(hop.SwitchID, c.readableTime, history.Migration)
 	case pb.InconclusiveReason_delivered_elsewhere:
+		if strings.Contains(uncertainty.GetDetail(), "the copy for the destination is unknown") {
+			return c.countPackets(reply, func(p *packetTruth) bool { return p.hasDivergingCopies(hop) }) > 0
+		}
 		// No network of the lab floods or mirrors, and a NIC keeps its port name and addresses when it migrates.
 		return strings.Contains(uncertainty.GetDetail(), "does not report floods") && c.hasTracerFault(hop.SwitchID, c.readableTime, faults.OmitCapabilities)
 	case pb.InconclusiveReason_sample_incomplete:
@@ -201,6 +204,15 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	default:
 		return false
 	}
+}
+
+// hasDivergingCopies reports whether hop duplicated p, sent one copy and dropped another. Its records are then those of a mirror.
+func (p *packetTruth) hasDivergingCopies(hop *hopTruth) bool {
+	return p.has(func(dropped *event) bool {
+		return dropped.hop == hop && dropped.Action == ledger.Dropped && p.has(func(sent *event) bool {
+			return sent.Action == ledger.Sent && sent.isAtSameVisit(dropped) && sent.hasSameFragment(dropped)
+		})
+	})
 }
 
 // hadSparseMarksOnAWildcard reports whether the trace asked for few marks on a wildcard, and its flow had enough unmarked

@@ -115,3 +115,16 @@ func TestWildcardOverALoadBalancerGetsNoIDAfterItsSample(t *testing.T) {
 		}
 	}
 }
+
+// The last hop counts the deliveries of all four traces, so a deficit gives no sign of loss in time for the standbys' counters.
+func TestCompetingTracesNameALossyCompactLinkInALargeFailoverGroup(t *testing.T) {
+	script := "omits_failover_groups arming_delay.p50=150ms arming_delay.p99=500ms\nflow packets_per_second=100 pattern=poisson\n" + formatRoute("vxlan", "a", "r1", "r2", "r3", "b") +
+		"network-fault id=loss kind=drop switch_id=r2 on_link probability=0.3\n"
+	for tag := 1; tag <= 4; tag++ {
+		script += fmt.Sprintf("trace tag=%d submit_time=6.%[1]ds packet_cap=200 marks_per_second=20 window=20s hint_switch_ids=r1,r2,r3,r4,r5,r6,b\n", tag)
+	}
+	const seedCount = 4
+	if matchCount := countVerdicts(t, script, "forward_site=r2>r3", seedCount); matchCount < seedCount {
+		t.Errorf("%d of %d verdicts name the link from r2 to r3, expected all", matchCount, seedCount)
+	}
+}

@@ -15,26 +15,12 @@ const untrueReasonBug = "several faults at once give an untrue reason"
 // openBugs has the saved schedules that still break a promise.
 var openBugs = map[string]string{
 	"records-incomplete-after-store-outage": untrueReasonBug,
-	"probes-at-two-restarted-gateways":      untrueReasonBug,
 	"compact-claim-during-a-store-outage":   untrueReasonBug,
 	"reroute-leaves-a-stalled-branch":       untrueReasonBug,
 	"corrupt-probe-is-withheld":             untrueReasonBug,
-	"duplicates-lost-at-two-hops":           untrueReasonBug,
-	"untrue-sample-incomplete-91009417":     untrueReasonBug,
-	"untrue-delivered-elsewhere-92136162":   untrueReasonBug,
 	"untrue-sample-incomplete-92124287":     untrueReasonBug,
-	"untrue-sample-incomplete-92122114":     untrueReasonBug,
 	"untrue-sample-incomplete-92109922":     untrueReasonBug,
-	"untrue-delivered-elsewhere-92103002":   untrueReasonBug,
-	"untrue-sample-incomplete-92073460":     untrueReasonBug,
-	"untrue-delivered-elsewhere-92073190":   untrueReasonBug,
 	"untrue-sample-incomplete-92064923":     untrueReasonBug,
-	"untrue-sample-incomplete-92059739":     untrueReasonBug,
-	"untrue-sample-incomplete-92048301":     untrueReasonBug,
-	"untrue-sample-incomplete-92042858":     untrueReasonBug,
-	"untrue-delivered-elsewhere-92033394":   untrueReasonBug,
-	"untrue-sample-incomplete-92029720":     untrueReasonBug,
-	"untrue-sample-incomplete-92029100":     untrueReasonBug,
 }
 
 // TestSavedSchedules runs the failures of earlier campaigns. Any change of timing can make one pass by chance, so each

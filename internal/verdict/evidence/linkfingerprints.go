@@ -206,7 +206,7 @@ func (c *equalMarks) chargeDeficit(unmarkedDeficit, firstTime, lastTime int64) {
 // checkStripping reports whether mark arrived without its mark: arrivals, which may be nil, has counted an equal packet,
 // and the sender sent no other.
 func (s *summarizer) checkStripping(link *suspectLink, receiver *Epoch, mark passage, arrivals *fingerprintQuery, purpose queryPurpose) bool {
-	if arrivals == nil || (arrivals.answer != nil && arrivals.answer.GetPacketCount() <= s.countOtherEqualMarks(link, mark)) {
+	if arrivals == nil || (arrivals.answer != nil && arrivals.answer.GetPacketCount() == 0) {
 		return false
 	}
 	sender, equal := s.log.epochs[mark.from.epochIndex], s.findLeaveSpan(mark)
@@ -226,13 +226,4 @@ func (s *summarizer) checkStripping(link *suspectLink, receiver *Epoch, mark pas
 		return true
 	}
 	return false
-}
-
-// countOtherEqualMarks bounds the compact marks on packets that equal mark and have crossed link. A ring has those that
-// preceded their claim as unmarked packets.
-func (s *summarizer) countOtherEqualMarks(link *suspectLink, mark passage) uint64 {
-	if leaves := s.log.join.leaves[s.log.makeLinkKey(link.senderID, mark.from.flowIndex, mark.from.fingerprint)]; leaves != nil && leaves.hasArrival {
-		return uint64(len(leaves.list) - 1)
-	}
-	return 0
 }

@@ -97,6 +97,8 @@ const (
 	UnmarkedLosses
 	// UnreachableFirstHops: A first hop that does not answer is the cause of an empty sample, also beside an outage of the tracer.
 	UnreachableFirstHops
+	// RestartsAtProbeOrigins: The restart that lost a gateway's count of the flow is the reason for its unproven probes.
+	RestartsAtProbeOrigins
 )
 
 // formatRanges has the first and the last format of each rule.
@@ -138,6 +140,8 @@ var formatRanges = [...]struct{ first, last uint32 }{
 	FiltersApplied:        {5, FormatVersion},
 	UnmarkedLosses:        {5, FormatVersion},
 	UnreachableFirstHops:  {5, FormatVersion},
+
+	RestartsAtProbeOrigins: {5, FormatVersion},
 }
 
 // AppliesTo reports whether evidence with formatVersion is judged with r.

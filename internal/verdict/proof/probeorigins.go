@@ -13,6 +13,9 @@ const BypassedOriginDetail = "its probes were lost, but the flow's own packets e
 // uncountedOriginDetail replaces BypassedOriginDetail if the count of the flow's own packets was lost with an epoch.
 const uncountedOriginDetail = "its probes were lost, but it restarted or lost its trace rule, so it is unknown whether the flow's own packets enter there"
 
+// restartedOriginDetail replaces it if the cause is a restart.
+const restartedOriginDetail = "its probes were lost, but it is unknown whether the flow's own packets enter there"
+
 // UnconfirmedSourceDetail is the detail of the cause of probes whose source address was refused at a port that only the inventory has for it.
 const UnconfirmedSourceDetail = "the port that the inventory has for the source address does not allow it, and sent no packet of the flow"
 
@@ -57,5 +60,9 @@ func (a *Analysis) withholdBypassedLoss(group *Group) {
 		return
 	}
 	cause := &fact.Fact{Kind: fact.MarkingPaused, SwitchID: hop.GetSwitchId(), Valid: fact.Always, Detail: detail}
+	if restart := hop.FindCause(fact.Always, fact.Restarted); detail == uncountedOriginDetail && restart != nil && a.Applies(fact.RestartsAtProbeOrigins) {
+		cause = new(*restart)
+		cause.Detail = restartedOriginDetail
+	}
 	group.State, group.Missing = pb.Fate_unproven, Missing{onFlowPath, hop.Fail(cause), pb.InconclusiveReason_sample_incomplete}
 }
