@@ -99,14 +99,6 @@ func (t *truth) isMatchWithDuplicates(packetID int, isMatch func(*packetTruth) b
 	})
 }
 
-// hadUnclaimedVisit reports whether hop has no record of a packet with the compact mark, whose sender was cut off from the collectors.
-// The claim then comes late, and a visit that another trace has claimed is held only briefly.
-func (c *traceCheck) hadUnclaimedVisit(hop *hopTruth) bool {
-	return slices.ContainsFunc(hop.Details, func(detail ledger.Detail) bool {
-		return detail.Action == ledger.Arrived && detail.IsCompact && detail.Epoch == 0 && c.isCutOff(detail.Peer, c.readableTime)
-	})
-}
-
 // listEqualPackets returns packetID and the packets that left a hop with the same compact mark.
 func (t *truth) listEqualPackets(packetID int) []int {
 	equalIDs := []int{packetID}

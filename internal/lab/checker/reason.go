@@ -159,7 +159,7 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	case pb.InconclusiveReason_hop_unreachable:
 		return len(hop.Collectors) == 0 && !c.hasControlFault || c.isCutOff(hop.SwitchID, c.readableTime)
 	case pb.InconclusiveReason_records_incomplete:
-		return c.isCutOff(hop.SwitchID, c.readableTime) || c.hadIncompleteRecords(hop) || c.hadUnclaimedVisit(hop)
+		return c.isCutOff(hop.SwitchID, c.readableTime) || c.hadIncompleteRecords(hop)
 	case pb.InconclusiveReason_mark_lost:
 		return c.lostMarks(reply)
 	case pb.InconclusiveReason_mark_unverified:

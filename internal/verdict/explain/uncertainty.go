@@ -269,10 +269,12 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		return advice{owner: supportTeam, text: "Rerun the trace with a longer " + names.deadline + prefixIfSet(", and check the agent of ", cause.GetSwitchId()) + "."}
 	case pb.InconclusiveReason_delivered_elsewhere:
 		if cause.GetDetail() == proof.DivergedCopiesDetail {
-			return advice{
-				switchOwner, "Check the destination's port on the switch where its VM runs" + prefixIfSet(", and why packets were copied at ", cause.GetSwitchId()) + ".",
-				"Check the destination's port on the switch where its VM runs. If the VM is migrating or has moved, rerun the trace once the inventory has its new switch.",
+			check := "Check the destination's port on the switch where its VM runs"
+			brief := check + prefixIfSet(", and why packets were copied at ", cause.GetSwitchId()) + "."
+			if check += "."; w.advisesByObstacle() {
+				check = brief
 			}
+			return advice{switchOwner, brief, check + " If the VM is migrating or has moved, rerun the trace once the inventory has its new switch."}
 		}
 		if cause.GetDetail() == proof.UnreportedFloodDetail {
 			return advice{
