@@ -24,6 +24,8 @@ type driver struct {
 	tag    mark.Tag
 	// isBatch is the class of the trace.
 	isBatch bool
+	// isFollowingPath is that of the tracer after its latest advance.
+	isFollowingPath bool
 
 	tracer *tracer.Tracer // nil once the driver has stopped.
 	// events and progressHandlers wait for advance, whose actions wait for performActions.
@@ -150,6 +152,7 @@ func (d *driver) performActions() {
 	if actions.Done {
 		d.stop()
 	} else {
+		d.isFollowingPath = d.isBatch && d.tracer.IsFollowingPath()
 		e.loop.setTimer(d.timer, actions.WakeTime)
 		d.updateReservation(d.tracer.GetMarkDemand())
 		d.setDormant(d.isRunning && d.tracer.IsDormant())

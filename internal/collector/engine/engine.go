@@ -121,10 +121,11 @@ func (e *Engine) RunIteration(hasMoreInput bool) (hasMoreWork bool) {
 	if e.interactiveCount > 0 {
 		timeSlice = yieldingTimeSlice
 	}
+	e.advanceDrivers(&loop.pathWork, now(), timeSlice, hasMoreInput)
 	e.advanceDrivers(&loop.batchClassWork, startTime, timeSlice, hasMoreInput)
 	e.controllers.flush()
 	loop.changedLinks.process(now, (*link).sendRequests, (*link).updateState)
-	hasMoreWork = hasMoreInput || loop.batchBytes > 0 || len(loop.batchClassWork.changed.items) > 0
+	hasMoreWork = hasMoreInput || loop.batchBytes > 0 || len(loop.pathWork.changed.items)+len(loop.batchClassWork.changed.items) > 0
 	e.startQueue.hasCaughtUp = e.startQueue.hasCaughtUp || !hasMoreInput && loop.estimateBacklog() < maxQueueingDelay
 	return hasMoreWork
 }

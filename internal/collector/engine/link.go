@@ -48,7 +48,7 @@ const (
 	maxRecurringLinkCount = 8192
 	// While the event loop is behind, the requests of batch traces are sent every coalescingInterval, because its short
 	// iterations would otherwise triple the messages.
-	coalescingInterval = 200 * time.Millisecond
+	coalescingInterval = 50 * time.Millisecond
 	// maxMergedSize bounds, in bytes, a message that joins the requests of several traces.
 	maxMergedSize = 256 << 10
 	// A read of backlogSize bytes shows that the agent is sending a backlog, behind which its replies wait.
@@ -274,7 +274,7 @@ func (l *link) sendRequests() {
 	now := l.engine.config.Now()
 	l.queueKeepalive(now)
 	l.failure = l.connection.Flush()
-	isCoalescing := !l.queue.HasInteractive() && l.engine.loop.batchClassWork.countDrivers() > 0 && now < l.sendTime+coalescingInterval
+	isCoalescing := !l.queue.HasInteractive() && l.engine.loop.countBatchClassDrivers() > 0 && now < l.sendTime+coalescingInterval
 	for l.failure == nil && l.queue.Len() > 0 && !l.connection.HasOutput() && !isCoalescing {
 		message := l.mergeRequests()
 		message.ConnectionAge = new(int64(now - l.dialTime))

@@ -37,8 +37,9 @@ type eventLoop struct {
 	timers                      timequeue.Queue[*timer]
 	readableLinks, changedLinks workList[*link]
 	// interactiveWork and batchClassWork have the drivers of each class, whose batches of records have batchBytes in all.
-	interactiveWork, batchClassWork driverWork
-	batchBytes                      int
+	// pathWork has those of class batch that follow their path: each of their marks until then may stay unproven.
+	interactiveWork, pathWork, batchClassWork driverWork
+	batchBytes                                int
 }
 
 // driverWork is the drivers of one class that wait to be advanced. A changed driver with batches to decode moves to loaded,
@@ -48,10 +49,13 @@ type driverWork struct{ changed, loaded workList[*driver] }
 func (w *driverWork) countDrivers() int { return len(w.changed.items) + len(w.loaded.items) }
 
 func (l *eventLoop) getDriverWork(d *driver) *driverWork {
-	if d.isBatch {
-		return &l.batchClassWork
+	switch {
+	case !d.isBatch:
+		return &l.interactiveWork
+	case d.isFollowingPath:
+		return &l.pathWork
 	}
-	return &l.interactiveWork
+	return &l.batchClassWork
 }
 
 // computeBatchTimeSlice returns for how long an iteration advances drivers with batches, after otherDuration of other work.
@@ -68,7 +72,7 @@ func (l *eventLoop) computeBatchTimeSlice(otherDuration, maxTimeSlice time.Durat
 
 // estimateBacklog returns how long the drivers that wait will take on the current processors.
 func (l *eventLoop) estimateBacklog() (total time.Duration) {
-	for _, work := range [...]*driverWork{&l.interactiveWork, &l.batchClassWork} {
+	for _, work := range [...]*driverWork{&l.interactiveWork, &l.pathWork, &l.batchClassWork} {
 		total += work.changed.estimateSerialTime() + work.loaded.estimateSerialTime()
 	}
 	if total == 0 {
@@ -78,7 +82,11 @@ func (l *eventLoop) estimateBacklog() (total time.Duration) {
 }
 
 func (l *eventLoop) hasWork() bool {
-	return len(l.readableLinks.items)+len(l.changedLinks.items)+l.interactiveWork.countDrivers()+l.batchClassWork.countDrivers() > 0
+	return len(l.readableLinks.items)+len(l.changedLinks.items)+l.interactiveWork.countDrivers()+l.countBatchClassDrivers() > 0
+}
+
+func (l *eventLoop) countBatchClassDrivers() int {
+	return l.pathWork.countDrivers() + l.batchClassWork.countDrivers()
 }
 
 // timer calls expire in the first iteration at or after dueTime. Postponing it adds no entry to the queue.

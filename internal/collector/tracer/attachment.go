@@ -91,7 +91,9 @@ func (t *Tracer) attach() {
 	isQuiet := t.termination.closeTime != unset && !t.hasSession(func(s *session) bool {
 		return !t.analyzer.isDrained(s) && !t.isAccountedFor(s) && (s.isOnPath || !t.isLongUnreachable(s))
 	})
-	hasReported := func(s *session) bool { return t.isAccountedFor(s) || (isQuiet && t.analyzer.isDrained(s)) }
+	hasReported := func(s *session) bool {
+		return t.isAccountedFor(s) || t.isUnused(s) || (isQuiet && t.analyzer.isDrained(s))
+	}
 	keepsLeaves := t.keepsCompactLeaves(hasReported)
 	isReleasable := func(s *session) bool { return isExpired || (!keepsLeaves && !t.mayJoinElsewhere(s) && hasReported(s)) }
 	for _, s := range t.sessions {
@@ -152,7 +154,9 @@ func (t *Tracer) mayJoinElsewhere(s *session) bool {
 
 func (t *Tracer) isAttachmentOver() bool {
 	// A hint that has never answered is not waited for; a rule there expires by its lease.
-	isReleased := !t.hasSession(func(s *session) bool { return !s.isReleased && (s.release == nil || s.status != nil || s.isOnPath) })
+	isReleased := !t.hasSession(func(s *session) bool {
+		return !s.isReleased && (s.release == nil || s.status != nil || s.isOnPath && !t.isUnused(s))
+	})
 	// A second driver may hold the only copy of the records of an epoch that has ended, and gets time to store them.
 	endTime := t.attachment.startTime
 	if t.isSecondDriver() {
@@ -161,6 +165,11 @@ func (t *Tracer) isAttachmentOver() bool {
 		endTime += timing.attachInterval
 	}
 	return (isReleased && t.now >= endTime) || t.now >= t.computeAttachmentEnd()+timing.releaseTimeout
+}
+
+// isUnused reports whether s has never answered a trace that has no grant, and so no record. Like a hint, it is not waited for.
+func (t *Tracer) isUnused(s *session) bool {
+	return s.status == nil && s.isDown && len(t.state.GetGrants()) == 0
 }
 
 // isAccountedFor reports whether the verdict waited for every packet and s has reported on all of them. No other hop

@@ -161,3 +161,13 @@ func (t *originTable) describeHops() []*pb.HopEvidence {
 	}
 	return hops
 }
+
+// IsFollowingPath reports whether the trace marks, or is about to, while a hop that its marks may reach does not count the flow yet.
+func (t *traceProgress) IsFollowingPath() bool {
+	if t.phase != marking || !t.hasOrigin((*origin).isOpen) {
+		return false
+	}
+	return !t.loss.hasDelivery && t.loss.signTime == unset ||
+		slices.ContainsFunc(t.silentLinks, func(link silentLink) bool { return link.liveTime == unset }) ||
+		t.hasSession(func(s *session) bool { return s.isOnPath && s.state == pb.ArmState_arming })
+}
