@@ -90,6 +90,17 @@ func (c *Cluster) SampleUsage(ctx context.Context, node *Node) (Usage, error) {
 	return status.Usage, err
 }
 
+// CountTracerPanics returns the panics that node, a collector, has contained since it started.
+func (n *Node) CountTracerPanics(ctx context.Context) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	values, err := n.readMetrics(ctx, "hoptrace_collector_tracer_panics_total")
+	if err != nil {
+		return 0, err
+	}
+	return int(values[0]), nil
+}
+
 // SampleBucketUsage returns the usage of the S3-compatible server, if the lab runs one.
 func (c *Cluster) SampleBucketUsage() (usage Usage, found bool) {
 	if c.bucket == nil {

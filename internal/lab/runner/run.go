@@ -119,6 +119,7 @@ func (l *Lab) runWorkload(result *Result, onVerdict func(*topology.Trace, *pb.Tr
 		l.reportRefusalsWithoutFault()
 	}
 	clients.waitForUnacknowledgedTraces()
+	l.reportTracerPanics()
 	if l.history.Listed, err = clients.listTraces(); err != nil {
 		return err
 	}
@@ -126,6 +127,16 @@ func (l *Lab) runWorkload(result *Result, onVerdict func(*topology.Trace, *pb.Tr
 		return err
 	}
 	return l.completeHistory()
+}
+
+// reportTracerPanics adds a problem for each collector that has contained a panic, which otherwise shows only as a delay.
+func (l *Lab) reportTracerPanics() {
+	for _, node := range l.Cluster.ListActiveNodes(cluster.Collector) {
+		// A collector that is down, or of an older release, has no count.
+		if panicCount, _ := node.CountTracerPanics(l.ctx); panicCount > 0 {
+			l.addProblem("%d tracers of %s panicked; its log has their stacks", panicCount, node.Name)
+		}
+	}
 }
 
 // sampleUsage records the usage of node in the background. On other machines, where an operator applies the faults,

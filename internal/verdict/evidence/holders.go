@@ -24,8 +24,7 @@ func (s *summarizer) nameAddressHolders() {
 
 func (s *summarizer) nameAddressHolder(sender *Epoch, period *pb.AddressPeriod) {
 	renamedIndexes := map[uint16]uint16{}
-	for index := range s.storage {
-		held := &s.storage[index]
+	for held := range s.listRecords {
 		event := s.log.events[held.eventIndex]
 		isLeave := held.epochIndex == sender.index && s.log.traits[held.eventIndex].carriesMark && event.GetPeer() == period.GetPeer()
 		if !isLeave || held.time < period.GetStart() || held.time > period.GetEnd() || len(s.log.events) >= maxTableSize {
@@ -37,6 +36,17 @@ func (s *summarizer) nameAddressHolder(sender *Epoch, period *pb.AddressPeriod) 
 			renamedIndexes[held.eventIndex] = s.log.internEvent(renamed)
 		}
 		held.eventIndex = renamedIndexes[held.eventIndex]
+	}
+}
+
+// listRecords yields the records of all packets. The rest of storage may have those of another trace.
+func (t *packetTable) listRecords(yield func(*record) bool) {
+	for _, records := range t.packets {
+		for index := range records {
+			if !yield(&records[index]) {
+				return
+			}
+		}
 	}
 }
 
