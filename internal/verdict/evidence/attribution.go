@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -154,9 +152,7 @@ func (l *Log) relabelRecord(held *storedRecord, visit joinedVisit) {
 			l.join.hasStaleHopIndexes = true
 			return
 		}
-		event = proto.CloneOf(event)
-		event.HopIndex = visit.hopIndex
-		held.eventIndex = l.internEvent(event)
+		held.eventIndex = l.internEventAt(event, visit.hopIndex)
 	}
 }
 
@@ -181,9 +177,10 @@ func (l *Log) collectMarkedLinks() (links []*markedLink) {
 		key := l.makeLinkKey(l.events[arrival.eventIndex].GetPeer(), arrival.flowIndex, arrival.fingerprint)
 		// A switch to which no such packet was sent has taken over the address of the first.
 		link := cmp.Or(l.join.links[equalMarksKey{key, arrival.epoch.facts.GetSwitchId()}], firstLinks[key])
-		if inbound := l.findInboundLeaves(key); link == nil && inbound != nil && l.join.links[inbound[0].key] != nil {
-			if link = skippingLinks[inbound[0].key]; link == nil {
-				link = &markedLink{key: inbound[0].key, leaves: l.join.links[inbound[0].key].leaves}
+		if inbound := l.findInboundLeave(key); link == nil && inbound != nil {
+			inboundKey := equalMarksKey{l.makeLinkKey(l.epochs[inbound.epochIndex].facts.GetSwitchId(), inbound.flowIndex, key.fingerprint), key.senderID}
+			if link = skippingLinks[inboundKey]; link == nil && l.join.links[inboundKey] != nil {
+				link = &markedLink{key: inboundKey, leaves: l.join.links[inboundKey].leaves}
 				links, skippingLinks[link.key] = append(links, link), link
 			}
 		}

@@ -154,7 +154,7 @@ func (e *Epoch) FindEarliestTime(hopTime int64) (collectorTime int64, isKnown bo
 // withholdUnclaimed returns those of vanished that their receivers would have logged, and gives the others the reason as
 // their pb.MarkCheck. It claims their flows wherever they may have arrived.
 func (s *summarizer) withholdUnclaimed(vanished []passage) []passage {
-	if s.log.join.leaves == nil {
+	if s.log.join.leaves.list == nil {
 		return vanished
 	}
 	unjoinedKeys := s.log.listUnjoinedArrivals()

@@ -172,15 +172,15 @@ func (s *summarizer) awaitEqualMarks(link *suspectLink) {
 	dueTimes := map[linkKey]int64{}
 	for _, vanished := range link.vanished {
 		key := s.log.makeLinkKey(link.senderID, vanished.from.flowIndex, vanished.from.fingerprint)
-		leaves := s.log.join.leaves[key]
-		if !vanished.from.isProvenLost() || leaves == nil || len(leaves.list) < 2 || !leaves.hasArrival {
+		leaves := s.log.findLeaves(key)
+		if !vanished.from.isProvenLost() || len(leaves) < 2 || !hasArrival(leaves) {
 			continue
 		}
 		if _, isKnown := dueTimes[key]; !isKnown {
-			dueTimes[key] = findLastLeaveTime(leaves.list) + s.getMaxDelay()
+			dueTimes[key] = s.log.findLastLeaveTime(leaves) + s.getMaxDelay()
 		}
 		switch {
-		case receiver == nil || receiver.clock.Latest(receiver.facts.GetArmedSince()) > leaves.list[0].findEarliestTime():
+		case receiver == nil || receiver.clock.Latest(receiver.facts.GetArmedSince()) > s.log.findLeaveTime(leaves[0]).start:
 			// An earlier epoch may have had some of the arrivals.
 			vanished.from.setMarkCheck(pb.MarkCheck_marks_unchecked)
 		case !receiver.hasWatermarkBounds || receiver.watermarkBounds.start < dueTimes[key]:
@@ -190,12 +190,10 @@ func (s *summarizer) awaitEqualMarks(link *suspectLink) {
 	}
 }
 
-func findLastLeaveTime(leaves []compactLeave) int64 {
-	lastTime := leaves[0].epoch.clock.Latest(leaves[0].time)
+func (l *Log) findLastLeaveTime(leaves []*compactLeave) int64 {
+	lastTime := fact.DistantPast
 	for _, leave := range leaves {
-		lastTime = max(lastTime, leave.epoch.clock.Latest(leave.time))
+		lastTime = max(lastTime, l.findLeaveTime(leave).end)
 	}
 	return lastTime
 }
-
-func (c compactLeave) findEarliestTime() int64 { return c.epoch.clock.Earliest(c.time) }

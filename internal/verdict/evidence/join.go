@@ -3,7 +3,6 @@ package evidence
 import (
 	"cmp"
 	"maps"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -23,30 +22,6 @@ const (
 	maxJoinLead = int64(mark.CompactKeyLifetime / 2)
 	maxJoinLag  = int64(mark.CompactKeyLifetime - 5*time.Second)
 )
-
-// linkKey identifies a packet with the compact mark on the links from one switch.
-type linkKey struct {
-	senderID            string
-	source, destination netip.Addr
-	network             uint32
-	fingerprint         uint32
-}
-
-// compactLeave is a record of a leave with the compact mark.
-type compactLeave struct {
-	key      equalMarksKey
-	epoch    *Epoch
-	time     int64
-	packetID mark.PacketID
-	hopIndex uint32
-}
-
-// keyLeaves is the leaves with one linkKey.
-type keyLeaves struct {
-	list []compactLeave
-	// hasArrival is set once a visit has joined one.
-	hasArrival bool
-}
 
 // visitRecord is a record with a visit number.
 type visitRecord struct {
@@ -76,9 +51,7 @@ type epochVisits struct {
 
 // joinState is the part of a Log for the compact mark.
 type joinState struct {
-	leaves map[linkKey]*keyLeaves
-	// inboundLeaves has them by the key that a packet has after the next hop, if that translates nothing, without the network.
-	inboundLeaves map[linkKey][]compactLeave
+	leaves leaveIndex
 	// hasEqualMarks is set if a key has several leaves, and hasSlowJoin if an arrival was not prompt.
 	hasEqualMarks, hasSlowJoin bool
 	// links and unattributed are the results of the latest attributeVisits.
@@ -97,7 +70,7 @@ type joinState struct {
 func (l *Log) GetCompactRevision() int { return l.join.revision }
 
 // HasCompactRecords reports whether the log has had a leave with the compact mark, or has a visit that joined none.
-func (l *Log) HasCompactRecords() bool { return l.join.leaves != nil || l.join.unjoinedCount > 0 }
+func (l *Log) HasCompactRecords() bool { return l.join.leaves.list != nil || l.join.unjoinedCount > 0 }
 
 // StartAttachment makes the key suffice for a join, so that the visits which could prove nothing are still attached. The log must
 // not be summarized afterwards.
@@ -106,37 +79,14 @@ func (l *Log) StartAttachment() {
 	l.joinVisits()
 }
 
-func (l *Log) makeLinkKey(senderID string, flowIndex uint16, fingerprint uint32) linkKey {
-	tuple := &l.tuples[flowIndex]
-	return linkKey{senderID, tuple.Source, tuple.Destination, tuple.Network, fingerprint}
-}
-
-// addCompactLeave notes leave, a record of epoch, for the visits of later hops.
-func (l *Log) addCompactLeave(epoch *Epoch, leave *storedRecord) {
-	hopIndex := l.traits[leave.eventIndex].getHopIndex()
-	if leave.fingerprint == 0 {
-		return
+// addVisitRecord adds a record that epoch has not accounted for. Up to remainingCount further ones follow.
+func (l *Log) addVisitRecord(epoch *Epoch, added visitRecord, remainingCount int) {
+	v := &epoch.visits
+	index := len(v.unjoined)
+	if index > 0 && v.unjoined[index-1].sequence > added.sequence {
+		index, _ = v.search(added.sequence)
 	}
-	if l.join.leaves == nil {
-		l.join.leaves, l.join.inboundLeaves = map[linkKey]*keyLeaves{}, map[linkKey][]compactLeave{}
-	}
-	key := l.makeLinkKey(epoch.facts.GetSwitchId(), leave.flowIndex, leave.fingerprint)
-	known := l.join.leaves[key]
-	if known == nil {
-		known = &keyLeaves{}
-		l.join.leaves[key] = known
-	}
-	added := compactLeave{equalMarksKey{key, l.events[leave.eventIndex].GetPeer()}, epoch, leave.time, leave.packetID, hopIndex}
-	known.list = append(known.list, added)
-	key.senderID, key.network = added.key.peer, 0
-	l.join.inboundLeaves[key] = append(l.join.inboundLeaves[key], added)
-	l.join.hasEqualMarks = l.join.hasEqualMarks || len(known.list) > 1
-}
-
-// addVisitRecord adds a record that epoch has not accounted for.
-func (l *Log) addVisitRecord(epoch *Epoch, added visitRecord) {
-	index, _ := epoch.visits.search(added.sequence)
-	epoch.visits.unjoined = slices.Insert(epoch.visits.unjoined, index, added)
+	v.unjoined = slices.Insert(slices.Grow(v.unjoined, remainingCount), index, added)
 	epoch.accounted = epoch.accounted.add(span{added.sequence, added.sequence + 1})
 	l.join.unjoinedCount++
 }
@@ -164,6 +114,11 @@ func (l *Log) joinVisits() (hasJoined bool) {
 func (l *Log) joinEpochVisits(epoch *Epoch) {
 	v := &epoch.visits
 	remaining, run := v.unjoined[:0], recordRun{epochIndex: epoch.index}
+	// recentEvents has the latest event of each kind, and its index in the log.
+	var recentEvents [pb.EventKind_error + 1]struct {
+		event *pb.Event
+		index uint16
+	}
 	for index, held := range v.unjoined {
 		visit, isJoined := v.joined[held.packetID]
 		if !isJoined && held.event.GetKind() == pb.EventKind_arrive {
@@ -179,11 +134,11 @@ func (l *Log) joinEpochVisits(epoch *Epoch) {
 			l.addRun(epoch, run)
 			run.firstSequence, run.records = held.sequence, run.records[len(run.records):]
 		}
-		if held.event.GetHopIndex() != visit.hopIndex {
-			held.event = proto.CloneOf(held.event)
-			held.event.HopIndex = visit.hopIndex
+		recent := &recentEvents[held.event.GetKind()]
+		if recent.event != held.event || l.traits[recent.index].getHopIndex() != visit.hopIndex {
+			recent.event, recent.index = held.event, l.internEventAt(held.event, visit.hopIndex)
 		}
-		held.visitNumber, held.packetID, held.eventIndex = held.packetID, visit.packetID, l.internEvent(held.event)
+		held.visitNumber, held.packetID, held.eventIndex = held.packetID, visit.packetID, recent.index
 		run.records = append(run.records, held.storedRecord)
 	}
 	if run.records != nil {
@@ -196,59 +151,50 @@ func (l *Log) joinEpochVisits(epoch *Epoch) {
 	}
 }
 
-// findLeaves returns the leaves that arrive can be of, or nil, and the hops from them to it.
-func (l *Log) findLeaves(arrive *visitRecord) (leaves *keyLeaves, hopCount uint32) {
-	key := l.makeLinkKey(arrive.event.GetPeer(), arrive.flowIndex, arrive.fingerprint)
-	if own := l.join.leaves[key]; own != nil {
-		return own, 1
+// internEventAt is internEvent for event with hopIndex.
+func (l *Log) internEventAt(event *pb.Event, hopIndex uint32) uint16 {
+	if event.GetHopIndex() != hopIndex {
+		event = proto.CloneOf(event)
+		event.HopIndex = hopIndex
 	}
-	if inbound := l.findInboundLeaves(key); inbound != nil {
-		return &keyLeaves{list: inbound}, 2
-	}
-	return nil, 0
-}
-
-// findInboundLeaves returns the leave of the hop before the sender of key, which has no record of the packet because it has
-// restarted. That takes a packet which has no equal and kept its bytes. The result is otherwise nil.
-func (l *Log) findInboundLeaves(key linkKey) []compactLeave {
-	key.network = 0
-	if inbound := l.join.inboundLeaves[key]; len(inbound) == 1 && l.hasSeveralEpochs(key.senderID) {
-		return inbound
-	}
-	return nil
-}
-
-func (l *Log) hasSeveralEpochs(switchID string) bool {
-	isOfSwitch := func(epoch *Epoch) bool { return epoch.facts.GetSwitchId() == switchID }
-	index := slices.IndexFunc(l.epochs, isOfSwitch)
-	return index >= 0 && slices.ContainsFunc(l.epochs[index+1:], isOfSwitch)
+	return l.internEvent(event)
 }
 
 // joinArrive joins the visit of arrive to the nearest leave that has its key. attributeVisits may correct that.
 func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord) (visit joinedVisit, isJoined bool) {
 	visit = joinedVisit{sequence: arrive.sequence, time: arrive.time}
-	leaves, hopCount := l.findLeaves(arrive)
-	isSafe := epoch.clock.IsKnown() && !visit.contradicts(epoch.Watermark())
-	if leaves == nil || (!isSafe && !l.join.isDecided) {
+	if isSafe := epoch.clock.IsKnown() && !visit.contradicts(epoch.Watermark()); !isSafe && !l.join.isDecided {
 		return visit, false
 	}
-	earliest, latest := epoch.clock.Earliest(arrive.time)-computeMaxReceiveDelay(arrive.event), epoch.clock.Latest(arrive.time)
+	key := l.makeLinkKey(arrive.event.GetPeer(), arrive.flowIndex, arrive.fingerprint)
+	leaves, hopCount := l.findLeaves(key), uint32(1)
+	if len(leaves) == 0 {
+		inbound := l.findInboundLeave(key)
+		if inbound == nil {
+			return visit, false
+		}
+		leaves, hopCount = []*compactLeave{inbound}, 2
+	}
+	arrival := epoch.findTimeRange(arrive.time)
+	earliest := arrival.start - computeMaxReceiveDelay(arrive.event)
 	var minDistance int64
-	var nearest compactLeave
-	for _, leave := range leaves.list {
-		lead, lag := leave.epoch.clock.Latest(leave.time)-earliest, latest-leave.findEarliestTime()
-		isInWindow := leave.epoch.clock.IsKnown() && lead <= maxJoinLead && lag <= maxJoinLag
+	var nearest *compactLeave
+	var nearestTime timeRange
+	for _, leave := range leaves {
+		leaveTime := l.findLeaveTime(leave)
+		lead, lag := leaveTime.end-earliest, arrival.end-leaveTime.start
+		isInWindow := l.epochs[leave.epochIndex].clock.IsKnown() && lead <= maxJoinLead && lag <= maxJoinLag
 		if distance := max(lead, lag); (isInWindow || l.join.isDecided) && (!isJoined || distance < minDistance) {
-			nearest, minDistance, isJoined = leave, distance, true
+			nearest, nearestTime, minDistance, isJoined = leave, leaveTime, distance, true
 		}
 	}
 	if isJoined {
-		visit.packetID, visit.hopIndex = nearest.packetID, min(nearest.hopIndex+hopCount, mark.MaxHopIndex)
-		l.join.hasSlowJoin = l.join.hasSlowJoin || !isPrompt(nearest.epoch.findTimeRange(nearest.time), epoch.findTimeRange(arrive.time))
+		visit.packetID, visit.hopIndex = nearest.packetID, min(l.traits[nearest.eventIndex].getHopIndex()+hopCount, mark.MaxHopIndex)
+		l.join.hasSlowJoin = l.join.hasSlowJoin || !isPrompt(nearestTime, arrival)
 		if epoch.visits.joined == nil {
-			epoch.visits.joined = map[mark.PacketID]joinedVisit{}
+			epoch.visits.joined = make(map[mark.PacketID]joinedVisit, len(epoch.visits.unjoined)/2)
 		}
-		epoch.visits.joined[arrive.packetID], leaves.hasArrival = visit, true
+		epoch.visits.joined[arrive.packetID], nearest.hasArrival = visit, nearest.hasArrival || hopCount == 1
 	}
 	return visit, isJoined
 }
@@ -272,7 +218,7 @@ func (v *epochVisits) contradicts(watermark *pb.Watermark) bool {
 func (l *Log) listUnjoinedArrivals() map[linkKey]unattributedArrivals {
 	keys := map[linkKey]unattributedArrivals{}
 	if l.join.hasStaleHopIndexes {
-		for key := range l.join.leaves {
+		for key := range l.listLeaveKeys {
 			keys[key] = unattributedArrivals{}
 		}
 	}

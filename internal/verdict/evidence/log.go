@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -87,6 +88,8 @@ type Log struct {
 	recordCount  int
 	counters     flowCounters
 	join         joinState
+	// restartedSwitchIDs has the switch of each epoch that is not the first of its switch.
+	restartedSwitchIDs []string
 	// foreignFlowIndexes has the first flow of each packet that the latest summary has excluded for a reused tuple or a shared mark.
 	foreignFlowIndexes map[mark.PacketID]uint16
 	// queries has the fingerprint queries of all summaries so far, and deficitEnds the last marks of those of checkDeficit.
@@ -136,6 +139,9 @@ func (l *Log) openEpoch(switchID string, epochID uint64) (*Epoch, error) {
 	epoch := &Epoch{
 		facts: &pb.EpochEvidence{SwitchId: switchID, Epoch: epochID}, index: uint16(len(l.epochs)),
 		lastLeaveTime: fact.DistantPast, lastMarkTime: fact.DistantPast, queries: queryState{dueTime: fact.DistantPast},
+	}
+	if slices.ContainsFunc(l.epochs, func(other *Epoch) bool { return other.facts.GetSwitchId() == switchID }) {
+		l.restartedSwitchIDs = append(l.restartedSwitchIDs, switchID)
 	}
 	l.epochs = append(l.epochs, epoch)
 	return epoch, nil
@@ -230,6 +236,11 @@ func (l *Log) addRecords(epoch *Epoch, batch *pb.RecordBatch, flowIndexes []uint
 	// run gets the new records with consecutive sequence numbers. All runs of the batch share one allocation.
 	run := recordRun{epochIndex: epoch.index}
 	remainingCount := len(batch.GetSequenceDeltas()) + 1
+	// recentCounters has the counter of the latest record of each kind that has a visit number.
+	var recentCounters [pb.EventKind_error + 1]struct {
+		event             *pb.Event
+		flowIndex, number uint16
+	}
 	for row := range wire.Records(batch) {
 		if remainingCount--; epoch.held.contains(row.Sequence) {
 			continue
@@ -238,10 +249,14 @@ func (l *Log) addRecords(epoch *Epoch, batch *pb.RecordBatch, flowIndexes []uint
 		added := storedRecord{time: int64(row.Time), packetID: row.PacketID, size: row.Size, flowIndex: flowIndexes[row.FlowIndex], fingerprint: row.Fingerprint}
 		if row.PacketID.IsVisitNumber() {
 			if row.FlowCount != 0 {
-				added.flowCount, added.counterNumber = uint32(row.FlowCount), l.counters.intern(epoch, event, added.flowIndex)
+				recent := &recentCounters[event.GetKind()]
+				if recent.event != event || recent.flowIndex != added.flowIndex {
+					recent.event, recent.flowIndex, recent.number = event, added.flowIndex, l.counters.intern(epoch, event, added.flowIndex)
+				}
+				added.flowCount, added.counterNumber = uint32(row.FlowCount), recent.number
 			}
 			if !epoch.accounted.contains(row.Sequence) {
-				l.addVisitRecord(epoch, visitRecord{added, row.Sequence, event})
+				l.addVisitRecord(epoch, visitRecord{added, row.Sequence, event}, remainingCount)
 			}
 			continue
 		}
@@ -272,13 +287,14 @@ func (l *Log) addRun(epoch *Epoch, run recordRun) {
 	held := span{run.firstSequence, run.firstSequence + uint32(len(run.records))}
 	epoch.held, epoch.accounted = epoch.held.add(held), epoch.accounted.add(held)
 	firstTime := run.records[0].time
-	for _, added := range run.records {
+	for index := range run.records {
+		added := &run.records[index]
 		firstTime = min(firstTime, added.time)
 		switch event := l.events[added.eventIndex]; {
 		case event.GetKind() == pb.EventKind_leave && proof.IsTunnel(event.GetLink()):
 			epoch.lastLeaveTime = max(epoch.lastLeaveTime, added.time)
 			if event.GetHasCompactMark() {
-				l.addCompactLeave(epoch, &added)
+				l.addCompactLeave(epoch, added, (len(run.records)-index)/2)
 			}
 		case event.GetKind() == pb.EventKind_arrive && event.GetHopIndex() == 0:
 			epoch.lastMarkTime = max(epoch.lastMarkTime, added.time)
