@@ -47,9 +47,10 @@ func isPrompt(leave, arrival timeRange) bool {
 
 // attributeVisits corrects the packet IDs and hop indexes of the joined visits. A link takes at most maxDelay.
 func (l *Log) attributeVisits(maxDelay int64) {
-	if !l.join.hasEqualMarks && !l.join.hasSlowJoin {
+	if len(l.join.ambiguousIDs) == 0 {
 		return
 	}
+	l.findSlowArrivals()
 	links := l.collectMarkedLinks()
 	for _, link := range links {
 		if link.isInLoop {
@@ -67,10 +68,40 @@ func (l *Log) attributeVisits(maxDelay int64) {
 	}
 	for _, run := range l.runs {
 		for index := range run.records {
-			if held := &run.records[index]; held.visitNumber != 0 {
+			if held := &run.records[index]; held.visitNumber != 0 && l.join.isAmbiguous(held) {
 				l.relabelRecord(held, l.resolveVisit(visitID{l.epochs[run.epochIndex], held.visitNumber}, matches))
 			}
 		}
+	}
+}
+
+// findSlowArrivals adds to the ambiguous packets each one with an arrival that is not prompt by the latest clock samples.
+func (l *Log) findSlowArrivals() {
+	for _, run := range l.runs {
+		epoch := l.epochs[run.epochIndex]
+		for index := range run.records {
+			held := &run.records[index]
+			if held.visitNumber == 0 || l.traits[held.eventIndex].getKind() != pb.EventKind_arrive || l.join.isAmbiguous(held) {
+				continue
+			}
+			leaves := l.findLeaves(l.makeLinkKey(l.events[held.eventIndex].GetPeer(), held.flowIndex, held.fingerprint))
+			if len(leaves) != 1 || leaves[0].packetID != held.packetID || !epoch.clock.IsKnown() || !l.epochs[leaves[0].epochIndex].clock.IsKnown() ||
+				!isPrompt(l.findLeaveTime(leaves[0]), epoch.findTimeRange(held.time)) {
+				l.join.addAmbiguous(held.packetID, leaves)
+			}
+		}
+	}
+}
+
+func (j *joinState) isAmbiguous(held *storedRecord) bool {
+	return j.ambiguousIDs.Contains(int(held.packetID))
+}
+
+// addAmbiguous adds packetID, and the packets of leaves, for which it may be taken.
+func (j *joinState) addAmbiguous(packetID mark.PacketID, leaves []*compactLeave) {
+	j.ambiguousIDs = j.ambiguousIDs.Add(int(packetID))
+	for _, leave := range leaves {
+		j.ambiguousIDs = j.ambiguousIDs.Add(int(leave.packetID))
 	}
 }
 
@@ -203,7 +234,7 @@ func (l *Log) collectMarkedLinks() (links []*markedLink) {
 	return links
 }
 
-// listTimedRecords returns the compact leaves and the arrives of the joined visits, ordered by time.
+// listTimedRecords returns the compact leaves and the arrives of the joined visits of the ambiguous packets, ordered by time.
 func (l *Log) listTimedRecords() (leaves, arrivals []timedRecord) {
 	// A leave is logged after its send, so only the arrive of its visit gives a time before that.
 	type visitKey struct {
@@ -222,6 +253,9 @@ func (l *Log) listTimedRecords() (leaves, arrivals []timedRecord) {
 		epoch := l.epochs[run.epochIndex]
 		for index := 0; index < len(run.records) && epoch.clock.IsKnown(); index++ {
 			held := &run.records[index]
+			if !l.join.isAmbiguous(held) {
+				continue
+			}
 			timed := timedRecord{storedRecord: held, epoch: epoch, timeRange: epoch.findTimeRange(held.time)}
 			if event := l.events[held.eventIndex]; event.GetHasCompactMark() {
 				leaves = append(leaves, timed)

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/util/packetset"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -52,9 +53,11 @@ type epochVisits struct {
 // joinState is the part of a Log for the compact mark.
 type joinState struct {
 	leaves leaveIndex
-	// hasEqualMarks is set if a key has several leaves, and hasSlowJoin if an arrival was not prompt.
-	hasEqualMarks, hasSlowJoin bool
-	// links and unattributed are the results of the latest attributeVisits.
+	// hasEqualMarks is set if a key has several leaves. ambiguousIDs has their packets, and those with an arrival that was not
+	// prompt. The joins of all other packets stand.
+	hasEqualMarks bool
+	ambiguousIDs  packetset.Set
+	// links and unattributed are the results of the latest attributeVisits. links lasts only for that summary.
 	links        map[equalMarksKey]*markedLink
 	unattributed map[linkKey]unattributedArrivals
 	// hasStaleHopIndexes is set once the table of events had no space for a corrected hop index.
@@ -190,7 +193,9 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord) (visit joinedVisit, 
 	}
 	if isJoined {
 		visit.packetID, visit.hopIndex = nearest.packetID, min(l.traits[nearest.eventIndex].getHopIndex()+hopCount, mark.MaxHopIndex)
-		l.join.hasSlowJoin = l.join.hasSlowJoin || !isPrompt(nearestTime, arrival)
+		if !isPrompt(nearestTime, arrival) {
+			l.join.addAmbiguous(visit.packetID, nil)
+		}
 		if epoch.visits.joined == nil {
 			epoch.visits.joined = make(map[mark.PacketID]joinedVisit, len(epoch.visits.unjoined)/2)
 		}

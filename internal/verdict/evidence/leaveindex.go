@@ -59,8 +59,11 @@ func (l *Log) addCompactLeave(epoch *Epoch, leave *storedRecord, remainingCount 
 	}
 	key := chainKey{uint32(senderIndex), leave.fingerprint}
 	previousNumber := x.lastNumbers[key]
-	if previousNumber != 0 && !l.join.hasEqualMarks {
-		l.join.hasEqualMarks = len(l.findLeaves(l.makeLinkKey(senderID, leave.flowIndex, leave.fingerprint))) > 0
+	if previousNumber != 0 {
+		if equals := l.findLeaves(l.makeLinkKey(senderID, leave.flowIndex, leave.fingerprint)); len(equals) > 0 {
+			l.join.hasEqualMarks = true
+			l.join.addAmbiguous(leave.packetID, equals)
+		}
 	}
 	x.list = append(slices.Grow(x.list, remainingCount), compactLeave{
 		time: leave.time, previousNumber: previousNumber, epochIndex: epoch.index, eventIndex: leave.eventIndex, flowIndex: leave.flowIndex, packetID: leave.packetID,

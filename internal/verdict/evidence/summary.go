@@ -43,6 +43,7 @@ type summarizer struct {
 // a Prover for evidence.
 func (l *Log) Summarize(evidence *pb.Evidence) *proof.Prover {
 	l.attributeVisits(computeMaxDelay(evidence))
+	defer func() { l.join.links = nil }()
 	table := l.sortByPacket()
 	defer packetTables.Put(table)
 	return l.summarizeTable(table, evidence)
