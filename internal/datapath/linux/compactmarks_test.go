@@ -461,6 +461,7 @@ func TestUnclaimedCompactMarksAreCountedAsUnmarked(t *testing.T) {
 				receiver.subscribe()
 				request.FingerprintQueries = []*pb.FingerprintQuery{{
 					QueryId: uint64(receiver.requestTime), Peer: "hv0", Flow: tuple.Proto(), Fingerprint: sender.records[1].Fingerprint, Start: startTime, End: receiver.status.GetReplyTime(),
+					IncludesCompact: true,
 				}}
 				receiver.fetchAfter(request)
 				return receiver.watermark.GetCounters()[0], receiver.watermark.GetFingerprintAnswers()[0]
