@@ -97,7 +97,7 @@ func (c *traceCheck) blamesOutageOnSwitch(reason pb.InconclusiveReason, hop *hop
 	switch reason {
 	case pb.InconclusiveReason_hop_not_armed:
 		return !c.lacksProbeProtocol(hop) && !c.hasTracerFault(hop.SwitchID, c.readableTime, faults.SlowArming, faults.RefuseArming, faults.LimitBuffers) &&
-			!hop.hadPendingRule(dueTime) && !hop.wasStoppedUnarmed() && (!c.run.ArmAhead || hop.isArmed(c.submitTime, dueTime)) && !c.missedPacket(hop)
+			!hop.hadPendingRule(dueTime, c.readableTime) && !hop.wasStoppedUnarmed() && (!c.run.ArmAhead || hop.isArmed(c.submitTime, dueTime)) && !c.missedPacket(hop)
 	case pb.InconclusiveReason_records_incomplete:
 		return c.findDueWatermarkTime(hop) < dueTime && !c.hadDelayedReport(hop, dueTime) && !c.hasTracerFault(hop.SwitchID, c.readableTime, faults.DelayRecords, faults.HoldRecords, faults.ReorderRecords, faults.LoseRecords) &&
 			!slices.ContainsFunc(hop.epochs, func(epoch *epochTruth) bool { return epoch.hasGapBetween(0, never) }) && !c.heldPacket(hop, dueTime)
@@ -266,10 +266,11 @@ func (c *traceCheck) wasNotArmed(hop *hopTruth) bool {
 		!hop.isArmed(closeTime, closeTime) || hop.findRestart(c.submitTime) <= c.readableTime || c.missedPacket(hop)
 }
 
-// hadPendingRule reports whether a rule that had been requested by closeTime was refused or not yet live then.
-func (h *hopTruth) hadPendingRule(closeTime ledger.Time) bool {
+// hadPendingRule reports whether a rule that had been requested by closeTime was not yet live then, or one that had been
+// requested by readableTime was refused. A verdict can follow a refusal at once.
+func (h *hopTruth) hadPendingRule(closeTime, readableTime ledger.Time) bool {
 	return slices.ContainsFunc(h.Rules, func(rule ledger.Rule) bool {
-		return rule.RequestTime <= closeTime && (rule.LiveTime == 0 || rule.LiveTime > closeTime)
+		return rule.Refused && rule.RequestTime <= readableTime || rule.RequestTime <= closeTime && (rule.LiveTime == 0 || rule.LiveTime > closeTime)
 	})
 }
 
