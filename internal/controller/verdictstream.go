@@ -22,6 +22,11 @@ const maxVerdictStreamsPerCaller = 64
 // WatchVerdicts sends each verdict after the request's resume_token, or after its first message, at least once. It sends a
 // message at once, and then at least about once a second.
 func (c *Controller) WatchVerdicts(ctx context.Context, request *connect.Request[pb.WatchVerdictsRequest], stream *connect.ServerStream[pb.WatchVerdictsResponse]) error {
+	return c.FollowVerdicts(ctx, request.Msg, stream.Send)
+}
+
+// FollowVerdicts passes the messages of WatchVerdicts to handle. It returns only with an error, which may be that of handle.
+func (c *Controller) FollowVerdicts(ctx context.Context, request *pb.WatchVerdictsRequest, handle func(*pb.WatchVerdictsResponse) error) error {
 	if err := c.requireAuditedRole(ctx, auth.RoleViewer, "the stream of verdicts"); err != nil {
 		return err
 	}
@@ -30,7 +35,7 @@ func (c *Controller) WatchVerdicts(ctx context.Context, request *connect.Request
 		return err
 	}
 	defer release()
-	feed, err := c.openVerdictFeed(ctx, request.Msg)
+	feed, err := c.openVerdictFeed(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -43,7 +48,7 @@ func (c *Controller) WatchVerdicts(ctx context.Context, request *connect.Request
 		if len(message.GetTraces()) == 0 && message.GetOmittedTraceCount() == 0 && time.Since(sendTime) < archive.FeedIdleInterval/2 {
 			continue
 		}
-		if err := stream.Send(message); err != nil {
+		if err := handle(message); err != nil {
 			return err
 		}
 		sendTime = time.Now()

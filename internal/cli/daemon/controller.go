@@ -19,6 +19,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/controller"
 	"github.com/curiocloud/hoptrace/internal/controller/admin"
 	"github.com/curiocloud/hoptrace/internal/controller/web"
+	"github.com/curiocloud/hoptrace/internal/controller/webhook"
 	"github.com/curiocloud/hoptrace/internal/security/auth"
 	"github.com/curiocloud/hoptrace/internal/security/pki"
 	"github.com/curiocloud/hoptrace/internal/storage/archive/objects"
@@ -58,6 +59,7 @@ type controllerProcess struct {
 	enroller       *pki.Enroller      // Nil if enrolment is off.
 	member         *etcdserver.Server // Nil if the store is external.
 	archiveStorage *archiveStorage
+	webhooks       []*webhook.Destination
 	// controller and services are nil until the store is open.
 	controller atomic.Pointer[controller.Controller]
 	services   atomic.Pointer[http.ServeMux]
@@ -79,6 +81,11 @@ func newControllerProcess(options *controllerOptions, command *cobra.Command) (*
 	}
 	options.isQuotaSet = command.Flags().Changed("store-quota-bytes")
 	process := &controllerProcess{node: node, options: options}
+	if options.webhookPath != "" {
+		if process.webhooks, err = webhook.LoadDestinations(options.webhookPath); err != nil {
+			return nil, fmt.Errorf("--webhook-file: %w", err)
+		}
+	}
 	if process.audit, err = options.authentication.audit.newAuditLog(node, command.ErrOrStderr()); err != nil {
 		return nil, err
 	}
@@ -221,11 +228,11 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 		return err
 	}
 	defer peerTransport.CloseIdleConnections()
-	ctx, stopArchive := context.WithCancel(ctx)
-	var archiving sync.WaitGroup
-	defer archiving.Wait()
-	defer stopArchive()
-	archiving.Go(func() { traces.Run(ctx) })
+	ctx, stopWorkers := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer stopWorkers()
+	workers.Go(func() { traces.Run(ctx) })
 	if p.member != nil {
 		p.member.SetRestoreCheck(traces.IsRestored)
 	}
@@ -263,6 +270,8 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 	if err != nil {
 		return err
 	}
+	webhookConfig := webhook.Config{Destinations: p.webhooks, Source: service, Store: opened, Logger: p.logger, Metrics: webhook.NewMetrics(p.registry)}
+	workers.Go(func() { webhook.Run(ctx, webhookConfig) })
 	mux := http.NewServeMux()
 	publicHandler := auth.NewMiddleware(service.Handler(), p.authenticator)
 	mux.Handle("/"+hoptracev1connect.TraceServiceName+"/", publicHandler)

@@ -30,6 +30,7 @@ type controllerOptions struct {
 	limits          controller.Limits
 	switchDownAfter time.Duration
 	archive         archiveOptions
+	webhookPath     string
 
 	dataDirectory         string
 	storeAddress          string
@@ -47,6 +48,7 @@ func (o *controllerOptions) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&o.apiAddress, "api-address", "", "listen `host:port` of the API and the web page")
 	o.authentication.register(flags)
+	flags.StringVar(&o.webhookPath, "webhook-file", "", "YAML `file` of the destinations that get verdicts and new incidents")
 
 	flags.StringVar(&o.dataDirectory, "data-directory", "", "`directory` of the embedded store, the archive and its index")
 	flags.StringVar(&o.storeAddress, "store-address", "", "listen `host:port` for collectors")

@@ -44,6 +44,8 @@ const (
 	SessionSecretKey = "hoptrace/session-secret"
 	// + shard: the IDs of signed-out sessions in ascending order, 8 bytes each. No backup has them.
 	SignOutPrefix = "hoptrace/sign-outs/"
+	// + webhook name + "/" + event type: a resume token, or pb.StoredIncidentCursor. No backup has them.
+	WebhookPrefix = "hoptrace/webhook/"
 	// + switch ID: pb.Enrolment. A restore replaces these keys too.
 	EnrolmentPrefix = "hoptrace/enrolment/"
 
