@@ -80,6 +80,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: An admission limit or the store's quota has been refusing traces for 10 minutes.
+      - alert: HoptraceWebhookFailing
+        expr: sum(rate(hoptrace_controller_webhook_requests_total{result!="delivered"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A webhook has been failing or refusing events for 10 minutes.
       - alert: HoptraceManyInconclusiveVerdicts
         expr: |
           sum(increase(hoptrace_collector_verdicts_total{outcome="inconclusive", reason!~"no_traffic|cancelled"}[30m]))

@@ -54,8 +54,9 @@ tests:
       - {series: hoptrace_certificate_expiry_timestamp_seconds, values: 86400x40}
       - {series: hoptrace_controller_switch_certificate_expiry_timestamp_seconds, values: 86400x40}
       - {series: 'hoptrace_agent_dropped_packets_total{switch="host-1", reason="queue_full"}', values: 0+12000x40}
+      - {series: 'hoptrace_controller_webhook_requests_total{result="failed"}', values: 0+2x40}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 35m, exp_samples: [{labels: "{}", value: 21}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 35m, exp_samples: [{labels: "{}", value: 22}]}
 
   - name: a second corruption leaves the counter of the restarted controller at 1
     interval: 1m
