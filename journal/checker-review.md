@@ -323,4 +323,6 @@ By a model that wrote none of the changes.
 | `mark-lost-headline-omits-counted-loss` omits the compact mark, and counts late packets in its precondition. | The assertion is unchanged. |
 | `copied-authority-file-refuses-collectors` and `released-agents-wildcard-inconclusive` are deleted. | Both concern agents of 0.2.0. Run once more with the programs of 0.3.0 in their place, both pass. |
 | Later: `FillDatabase` measures after a defragmentation (78b4d0b8); a first hop that dies counts as a dead switch; an incomplete claim makes `records_incomplete` true. | A stricter fixture; scoring only; the agent's own declaration, like a gap. |
-| Later: a starved node makes `tracer_unavailable` true (`hadStarvedNode`). | **Too lenient** as written: it sums the waits of all threads, so 16 that wait 3% each suffice. The wait should also exceed the node's CPU time. |
+| Later: a starved node makes `tracer_unavailable` true (`hadStarvedNode`). | **Too lenient** as written: it sums the waits of all threads, so 16 that wait 3% each suffice. Corrected: the wait must also exceed the node's CPU time. |
+| Later: a trace is not live if a switch of its path dies in its first 25 s. | Weaker, and within the definition. It changes no gate, but shares and waits of live traces cannot be compared with earlier ones. |
+| Later: the daemon's tests skip the metrics `hoptrace_agent_*` (ec7ea135). | A test of the Linux agent looks their names up instead, though not their labels. |

@@ -194,6 +194,7 @@ without marked packets, or real hosts. `upgrade` followed the steps of 0.2.0, wi
 | A lossy link is `mark_unverified`, in 6 of 170 traces without a tracer fault. | The first four had per-trace arming and a translating sender, which was chance. Each path has over 4 routers and no declared failover groups. In those three runs, 51 of 166 traces of such a link ended so, against 8 of 353 on shorter paths. | Already in the README. |
 | A `no_loss` states a period that ends 0.4 s before its last mark. | Probably the uncertain clock of a collector that was cut off. | Listed. |
 | A reply direction without marks has a node at a load balancer, in 2 verdicts. | A predicted origin restarted before its final report. | Listed. |
+| On real hosts with saturated cores, bulk TCP lost 184 of 587,883 packets, and the pings none. Some traces across the kill of an agent waited until their deadline. | Not found. The run has no untraced bulk flow as a control, and does not record when or where a packet was lost. It did not recur on idle cores, which proves nothing. | Listed. |
 | With agents of 0.3.0, the upgrade turns a denial behind a load balancer into `delivered_elsewhere`, and lossy links into `mark_unverified`. | Those agents report no floods and keep no fingerprints. | The changelog says so. It lasts until the agents are upgraded. |
 
 Four checks became weaker, each for a behaviour that was looked up in the code and its evidence:
@@ -219,5 +220,7 @@ A wrong guess: a zone is not down at once, but after `--switch-down-after` like 
 | `operator`, `upgrade` | 73370145 | 1,304 | None |
 | `compact-per-trace` | 1508776445 | 971 | 3 `conclusiveness` |
 | `compact-ahead`, `late-records` | 454944208 | 1,712 | 2 `conclusiveness` |
+| `real-hosts` on 5089d0ad, beside the simulation's tests | 1912151991 | 228 | `host_counts` |
+| The same on idle cores | 1912151991 | 226 | None |
 
 In `bulk`, the busiest switch got 150 batch marks a second over 5 s, of a budget of 180. 11,751 batch attempts were refused, and no interactive one.
