@@ -304,7 +304,7 @@ By a model that wrote none of the changes.
 
 | change | ruling |
 |---|---|
-| `hadPendingRule` accepted any refused rule, also one that was requested after the evidence was due (a174a47c). | **Too lenient,** and the commit gives no reason. Restored. |
+| `hadPendingRule` accepted any refused rule, also one that was requested after the evidence was due (a174a47c). | **Too lenient,** and the commit gives no reason. Restoring it failed 1 of 600 schedules, whose verdict followed a refusal at once. It now needs a request before the verdict (1422e1ad). |
 | A site with `unmarked_packet_count` is checked against the ledger's counts and a passed watermark. | Sound for the site and its count. It does not check that the hop was armed during the loss, and the audit skipped such sites altogether. The audit now recomputes them from the evidence. |
 | Records behind the compact mark are excused if their leave is not stored (`isAttributable`). | Unchanged for the 16-byte mark. **A blind spot remains:** a record that a compact receiver never handed over has no known trace, so a collector that never fetched it would pass. |
 | A link may be named for the switch that had taken over its address (`hasPeer`); a stripped mark may stand for a lost retransmission. | Justified: the evidence is checked at the named switch, and the link must have lost packets of the flow. |
@@ -326,3 +326,6 @@ By a model that wrote none of the changes.
 | Later: a starved node makes `tracer_unavailable` true (`hadStarvedNode`). | **Too lenient** as written: it sums the waits of all threads, so 16 that wait 3% each suffice. Corrected: the wait must also exceed the node's CPU time. |
 | Later: a trace is not live if a switch of its path dies in its first 25 s. | Weaker, and within the definition. It changes no gate, but shares and waits of live traces cannot be compared with earlier ones. |
 | Later: the daemon's tests skip the metrics `hoptrace_agent_*` (ec7ea135). | A test of the Linux agent looks their names up instead, though not their labels. |
+| Later: a duplicate may stand for an equal lost packet (6848c436). | **Too lenient** as written: its reason holds only if one link did both, and `hasEquivalentDuplicate` does not ask where the other was lost. |
+| Later: the generator gives a flow with a loop no false marks (6848c436). | **A smaller workload,** after two seeds failed. Those belong among the saved schedules. |
+| Later: a mark that a false one replaced is lost; diverging copies make `delivered_elsewhere` true; a visit is unclaimed while its sender is cut off. | Justified: each needs its event in the ledger. |
