@@ -87,7 +87,7 @@ func (e *event) encode() *pb.Event {
 		MarkMissing: e.markMissing || e.hasCompactMark, HasCompactMark: e.hasCompactMark,
 		ReceiveDelayed: e.receiveDelayExponent > 0, ReceiveDelayExponent: uint32(e.receiveDelayExponent),
 		FragmentOffset: uint32(e.fragmentOffset), FragmentLength: uint32(e.fragmentLength), IsFlooded: e.isFlooded, IsRouted: e.isRouted,
-		IsAddressed: e.isAddressed,
+		IsAddressed: e.isAddressed, OuterHeader: e.outerHeader.encode(),
 	}
 	if e.kind == pb.EventKind_error {
 		message.Drop = e.drop.encode()

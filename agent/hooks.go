@@ -47,6 +47,8 @@ type Packet struct {
 	// asked when necessary. They are used only on tunnels, and with Config.HasFingerprints.
 	Fingerprint   uint32
 	Fingerprinter Fingerprinter
+	// OuterHeader may be set for LeaveToTunnel of a marked packet. A verdict then narrows a lossy link down to physical paths.
+	OuterHeader *OuterHeader
 	// FlowCounter is used only with Config.Offload.
 	FlowCounter FlowCounter
 	// ReceiveDelay is how long the packet waited in this switch before ArriveFromTunnel, or 0 if that is unknown.
@@ -240,7 +242,7 @@ func (a *Agent) handleLeave(visit Visit, peer string, link pb.Link, sentMark []b
 		parsed, err := mark.Parse(sentMark)
 		departure.hasCompactMark = sentMark == nil && a.isSentCompact(visit, packet) && packet.getFingerprint() != 0
 		departure.markMissing = !departure.hasCompactMark && (err != nil || parsed != visit.computeNextMark())
-		departure.isRouted = !packet.IsFlooded && !packet.MayBeFlooded
+		departure.isRouted, departure.outerHeader = !packet.IsFlooded && !packet.MayBeFlooded, internOuterHeader(packet.OuterHeader)
 	}
 	a.logEvent(visit, departure, counted, packet)
 }

@@ -139,14 +139,15 @@ func (o *outline) describe(status *pb.HopStatus) {
 
 // addDeparture lists added unless an earlier leave stands for it, and reports whether it did.
 func (o *outline) addDeparture(log *recordLog, added departure) bool {
-	logged, listed := &log.events[added.eventIndex], &o.departures
+	logged, listed := log.events[added.eventIndex], &o.departures
 	if logged.isAtPort() {
 		listed = &o.deliveries
 	} else {
 		added.echoIdentifier = 0
 	}
 	if logged.kind != pb.EventKind_leave || logged.fragmentOffset != 0 || len(*listed) == maxDepartureCount || slices.ContainsFunc(*listed, func(other departure) bool {
-		if other.eventIndex != added.eventIndex && log.events[other.eventIndex] != *logged {
+		// A departure stands for every outer header.
+		if logged.outerHeader = log.events[other.eventIndex].outerHeader; other.eventIndex != added.eventIndex && log.events[other.eventIndex] != logged {
 			return false
 		}
 		earlier, later := &log.flows[other.flowIndex], &log.flows[added.flowIndex]

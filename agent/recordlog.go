@@ -30,6 +30,7 @@ type event struct {
 	fragmentOffset, fragmentLength   uint16
 	link                             pb.Link
 	peer                             string
+	outerHeader                      outerHeaderHandle
 	drop                             Drop
 }
 
@@ -63,7 +64,7 @@ func (a *Agent) appendRecord(visit Visit, logged event, counted flowCount, packe
 	logged.hopIndex = visit.Mark().HopIndex
 	logged.fragmentOffset, logged.fragmentLength = packet.FragmentOffset, packet.FragmentLength
 	log := &t.log
-	eventIndex, flowIndex := findRecent(log.events, &logged, eventSearchDepth), findRecent(log.flows, &packet.Flow, flowSearchDepth)
+	eventIndex, flowIndex := log.findEvent(&logged), findRecent(log.flows, &packet.Flow, flowSearchDepth)
 	isNew := eventIndex == len(log.events) || flowIndex == len(log.flows)
 	a.stats.RecordCount++
 	now := max(a.now(), t.minRecordTime)

@@ -118,8 +118,8 @@ func decodeEvent(message *pb.Event) event {
 		kind: message.GetKind(), hopIndex: uint8(message.GetHopIndex()), link: message.GetLink(), peer: message.GetPeer(),
 		markMissing: message.GetMarkMissing() && !message.GetHasCompactMark(), hasCompactMark: message.GetHasCompactMark(),
 		isFlooded: message.GetIsFlooded(), receiveDelayExponent: uint8(message.GetReceiveDelayExponent()),
-		isAddressed: message.GetIsAddressed(),
-		isRouted:    message.GetIsRouted(), fragmentOffset: uint16(message.GetFragmentOffset()), fragmentLength: uint16(message.GetFragmentLength()),
+		isAddressed: message.GetIsAddressed(), outerHeader: decodeOuterHeader(message.GetOuterHeader()),
+		isRouted: message.GetIsRouted(), fragmentOffset: uint16(message.GetFragmentOffset()), fragmentLength: uint16(message.GetFragmentLength()),
 		drop: Drop{
 			Reason: drop.GetReason(), Queue: drop.GetQueue(), MTU: drop.GetMtu(), IsRuleUnknown: drop.GetIsRuleUnknown(),
 			RuleID: drop.GetRuleId(), RuleGroup: drop.GetRuleGroup(), RuleText: drop.GetRuleText(),

@@ -1427,6 +1427,10 @@ components:
           type: string
           title: addressed_switch_id
           description: 'Set by collectors on a leave: the hop logged this switch as the peer, and an AddressPeriod shows that peer had its address.'
+        outer_header:
+          title: outer_header
+          description: Set on a leave to a tunnel, if the switch knows it. Evidence has it in link_headers instead.
+          $ref: '#/components/schemas/hoptrace.v1.OuterHeader'
       title: Event
       additionalProperties: false
       description: Event is the part of a record that many packets of a trace share.
@@ -1633,6 +1637,12 @@ components:
             $ref: '#/components/schemas/hoptrace.v1.UnmarkedLoss'
           title: unmarked_losses
           description: Set only if every marked packet was delivered, for hops and links whose counts miss packets.
+        link_headers:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.LinkHeaders'
+          title: link_headers
+          description: Only for the links on which packets vanished.
       title: Evidence
       additionalProperties: false
       description: |-
@@ -2464,6 +2474,28 @@ components:
         - vxlan_gpe
         - vxlan
       description: Link is the way by which a packet arrived or left.
+    hoptrace.v1.LinkHeaders:
+      type: object
+      properties:
+        sender_switch_id:
+          type: string
+          title: sender_switch_id
+        receiver_switch_id:
+          type: string
+          title: receiver_switch_id
+        headers:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.OuterHeader'
+          title: headers
+        header_numbers:
+          type: string
+          title: header_numbers
+          format: byte
+          description: 'For each packet ID: 1 plus an index into headers, or 0 if the packet has no known header on the link.'
+      title: LinkHeaders
+      additionalProperties: false
+      description: LinkHeaders has the outer header of each marked packet that one switch sent to another. No proof uses it.
     hoptrace.v1.ListDropsRequest:
       type: object
       properties:
@@ -2672,6 +2704,10 @@ components:
           description: |-
             If it is not 0, no marked packet was lost, and packet_count is 0. At least this many other packets of the flow were proven lost
              here, by their fingerprints or by the hop's count of its discards. The flow counts give the extent of the loss.
+        underlay:
+          title: underlay
+          description: 'before_hop: present if previous_switch_id reported the outer headers of its packets.'
+          $ref: '#/components/schemas/hoptrace.v1.UnderlayReport'
       title: LossSite
       additionalProperties: false
     hoptrace.v1.MarginPause:
@@ -2891,6 +2927,26 @@ components:
         - dropped
         - no_loss
         - inconclusive
+    hoptrace.v1.OuterHeader:
+      type: object
+      properties:
+        source_address:
+          type: string
+          title: source_address
+        destination_address:
+          type: string
+          title: destination_address
+        source_port:
+          type: integer
+          title: source_port
+          description: The UDP source port, by which the underlay chooses among its paths.
+        interface_name:
+          type: string
+          title: interface_name
+          description: The interface whose driver accepted the packet. For a bond it is the member.
+      title: OuterHeader
+      additionalProperties: false
+      description: OuterHeader is how a switch sent a tunnel packet into the underlay. An empty or zero field is unknown.
     hoptrace.v1.PacketFilter:
       type: object
       properties:
@@ -3981,6 +4037,51 @@ components:
       title: Uncertainty
       additionalProperties: false
       description: Uncertainty is a reason for which packets are unproven, or for which a direction has no sample.
+    hoptrace.v1.UnderlayPath:
+      type: object
+      properties:
+        header:
+          title: header
+          $ref: '#/components/schemas/hoptrace.v1.OuterHeader'
+        lost_count:
+          type: integer
+          title: lost_count
+          description: Those proven lost on the link, and those that its receiver logged.
+        arrived_count:
+          type: integer
+          title: arrived_count
+      title: UnderlayPath
+      additionalProperties: false
+      description: UnderlayPath counts the marked packets of a link that had one outer header.
+    hoptrace.v1.UnderlayReport:
+      type: object
+      properties:
+        paths:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.UnderlayPath'
+          title: paths
+          description: Those with the most lost packets first.
+        arrived_sizes:
+          title: arrived_sizes
+          description: Sizes at the first hop, of the marked packets that crossed the link.
+          $ref: '#/components/schemas/hoptrace.v1.SizeRange'
+        follows_interface:
+          type: boolean
+          title: follows_interface
+          description: |-
+            Only some interfaces, or else only some source ports, lost packets, while others delivered theirs at the same time.
+             Loss that ignores a property sets its field in at most 1 of 1,000 samples. An unset field excludes nothing.
+        follows_source_port:
+          type: boolean
+          title: follows_source_port
+        follows_size:
+          type: boolean
+          title: follows_size
+          description: Every lost packet was larger than every one that crossed.
+      title: UnderlayReport
+      additionalProperties: false
+      description: UnderlayReport narrows a lossy link down to physical paths.
     hoptrace.v1.UnmarkedLoss:
       type: object
       properties:

@@ -133,6 +133,7 @@ func buildDirection(analysis *proof.Analysis, sample *proof.Sample) *pb.Directio
 	}
 	decideOutcome(analysis, result, sample)
 	nameUnmarkedSites(analysis, result, sample)
+	describeUnderlay(analysis, result, sample)
 	if analysis.Applies(fact.QualifiedResults) {
 		describeCapabilities(result, sample)
 	}

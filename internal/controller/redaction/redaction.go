@@ -82,12 +82,18 @@ func (f *Filter) Redact(ctx context.Context, trace *pb.Trace, progress *pb.Progr
 	return r.err
 }
 
-// removeDropDetails is for a redacted trace: a detail such as the rate of a shaper may be that of another tenant's port.
+// removeDropDetails is for a redacted trace: a detail such as the rate of a shaper may be that of another tenant's port, and an
+// outer source port is the hash of a tuple that may be hidden.
 func removeDropDetails(directions []*pb.DirectionResult) {
 	for _, result := range directions {
 		for _, site := range result.GetLossSites() {
 			if site.GetDrop() != nil {
 				site.Drop.Detail = ""
+			}
+			for _, path := range site.GetUnderlay().GetPaths() {
+				if path.GetHeader() != nil {
+					path.Header.SourcePort = 0
+				}
 			}
 		}
 	}

@@ -51,3 +51,16 @@ func TestEveryFieldOfARuleIsHidden(t *testing.T) {
 		}
 	}
 }
+
+func TestRedactedTraceKeepsTunnelAddressesButNoOuterSourcePort(t *testing.T) {
+	current, err := storetest.Start(t).ReadInventory(t.Context())
+	testrequire.NoError(t, err)
+	header := &pb.OuterHeader{SourceAddress: "192.0.2.1", SourcePort: 50000}
+	trace := &pb.Trace{Lead: &pb.Lead{Where: "rule 17"}, Verdict: &pb.Verdict{Directions: []*pb.DirectionResult{{LossSites: []*pb.LossSite{
+		{Drop: &pb.Drop{RuleId: "17"}}, {Underlay: &pb.UnderlayReport{Paths: []*pb.UnderlayPath{{Header: header}}}},
+	}}}}}
+	testrequire.NoError(t, redaction.NewFilter(current.View, []string{"a"}).Redact(t.Context(), trace, nil))
+	if !proto.Equal(header, &pb.OuterHeader{SourceAddress: "192.0.2.1"}) || trace.GetLead() != nil {
+		t.Errorf("header = %v and lead = %v, expected only the address, and no stored lead", header, trace.GetLead())
+	}
+}

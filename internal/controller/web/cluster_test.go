@@ -136,6 +136,16 @@ func TestPageAndCommandLineAgreeOnARealCluster(t *testing.T) {
 		cluster.runShell(strings.ReplaceAll(export, `"marked_count": `, `"marked_count": 1`), "hoptrace verify -", 6)
 	}
 
+	// The page of the last flow is open.
+	tab.waitForText(".underlay h2", "Underlay from router-4 to gateway-1")
+	tunnel := tab.evaluate("[...document.querySelectorAll('.underlay dt')].find((label) => label.textContent === 'Tunnel').nextElementSibling.textContent")
+	text, markdown := cluster.runShell("", "hoptrace get "+flows[4].id, 0), cluster.runShell("", "hoptrace get -o markdown "+flows[4].id, 0)
+	if !regexp.MustCompile(`^VXLAN-GPE 127\.\S+ -> 127\.\S+$`).MatchString(tunnel) || !strings.Contains(text, tunnel) || !strings.Contains(markdown, tunnel) {
+		t.Errorf("the page has the tunnel %q, expected two loopback addresses, as in:\n%s%s", tunnel, text, markdown)
+	}
+	tab.waitForText(".underlay", "from UDP source port ")
+	cluster.runShell("", "hoptrace get -o json "+flows[4].id+" | grep -q '\"destination_address\": \""+strings.Fields(tunnel)[3]+"\"'", 0)
+
 	tab.follow("nav a[href='/incidents']")
 	tab.waitForCount("tbody tr", 3)
 	tab.inspectPage("cluster-incidents")

@@ -34,6 +34,7 @@ type tracePage struct {
 	Trace    *pb.Trace
 	Lead     *pb.Lead
 	Headline string
+	Underlay []explain.UnderlayReport
 	// Paths has first the direction that leads the headline.
 	Paths    []pathView
 	Progress progressView
@@ -69,7 +70,7 @@ func (s *server) showTrace(writer http.ResponseWriter, request *http.Request) er
 	if len(page.Paths) > 1 && page.Paths[1].IsLeading {
 		slices.Reverse(page.Paths)
 	}
-	page.Lead, page.Headline = explain.FormatLead(trace), explain.FormatHeadline(trace)
+	page.Lead, page.Headline, page.Underlay = explain.FormatLead(trace), explain.FormatHeadline(trace), explain.DescribeUnderlay(trace)
 	render(s, writer, http.StatusOK, "trace", page)
 	return nil
 }

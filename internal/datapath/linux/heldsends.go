@@ -55,6 +55,11 @@ func (d *datapath) confirmSend(send *heldSend) pathmtu.SendState {
 // addSend records event, a send of v, or leaves it to releaseSends. The caller holds visitMutex.
 func (d *datapath) addSend(v *visit, event *hooks.Event, packet *agent.Packet, peer string, link pb.Link) {
 	send := heldSend{logged: v.logged, arrivalTime: v.packet.Time, packet: *packet, peer: peer, link: link, peerAddress: event.Peer.Get(), sentMark: event.SentMark}
+	if underlay := d.view.Load().interfaces[event.InterfaceIndex]; event.Link != 0 && underlay != nil {
+		send.packet.OuterHeader = &agent.OuterHeader{
+			Source: event.GetOuterSource(), Destination: send.peerAddress, SourcePort: event.OuterSourcePort, InterfaceName: underlay.InterfaceName,
+		}
+	}
 	// Without OVN, only the operator's flows know why Open vSwitch chose a peer.
 	send.packet.MayBeFlooded = !d.config.usesOVN && d.view.Load().hasOVSTunnel
 	if send.packet.IsFlooded = v.isFlooded; event.Link == 0 {

@@ -32,7 +32,7 @@ type node struct {
 	// backlog is what waits for the end of a stall, in order: datagrams and the ends of drains.
 	backlog                     []func()
 	waitingCount, overflowCount uint64
-	epochCount                  uint64
+	epochCount, sentCount       uint64
 	externalFlows               []vswitch.PortFlow
 }
 
@@ -45,7 +45,9 @@ func (w *world) getNode(switchID string) *node {
 		Baseline: w.schedule.Baseline, SwitchID: switchID, Clock: &w.clock, Ledger: &w.ledger, SetReceiving: n.setReceiving,
 		Agent: agent.Config{ArmPerTrace: !w.schedule.ArmAhead, NewEpoch: n.drawEpoch, Signer: nameSigner(switchID), Retention: 5 * time.Minute},
 	})
-	n.vswitch = vswitch.New(vswitch.Config{ID: switchID, Seed: w.schedule.Seed, Clock: n.injector.DatapathClock(), LinkClock: &w.clock, Underlay: n, Output: n, Ledger: &w.ledger})
+	n.vswitch = vswitch.New(vswitch.Config{
+		ID: switchID, Seed: w.schedule.Seed, Clock: n.injector.DatapathClock(), LinkClock: &w.clock, Underlay: n, Output: n, Ledger: &w.ledger, GetOuterHeader: n.getOuterHeader,
+	})
 	w.nodesByID[switchID], w.nodes = n, append(w.nodes, n)
 	return n
 }
@@ -53,6 +55,14 @@ func (w *world) getNode(switchID string) *node {
 func (n *node) drawEpoch() uint64 {
 	n.epochCount++
 	return uint64(draw.Key(n.world.schedule.Seed).WithText(n.id).WithNumber(n.epochCount)) | 1
+}
+
+// getOuterHeader draws an interface and a source port for each packet, so no fault follows either.
+func (n *node) getOuterHeader(string, pb.Link) agent.OuterHeader {
+	const sourcePortCount = 8
+	n.sentCount++
+	number := uint16(uint64(draw.Key(n.world.schedule.Seed).WithText(n.id).WithNumber(n.sentCount)) % sourcePortCount)
+	return agent.OuterHeader{SourcePort: 1 + number, InterfaceName: []string{"eth0", "eth1"}[number%2]}
 }
 
 // Send implements vswitch.Underlay.

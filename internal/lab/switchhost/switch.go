@@ -67,7 +67,7 @@ func newHostedSwitch(workers []*worker, id string, setup *Setup) (*hostedSwitch,
 	w.fleet.recordFiles = append(w.fleet.recordFiles, records)
 	s.Switch = vswitch.New(vswitch.Config{
 		ID: id, Seed: setup.Baseline.Seed, Clock: s.injector.DatapathClock(), LinkClock: w.fleet.clock, Underlay: s, Output: s, Ledger: markObserver{w.log, s},
-		ThreadCount: len(workers),
+		ThreadCount: len(workers), GetOuterHeader: s.getOuterHeader,
 	})
 	for _, reader := range workers {
 		queue, err := openReceiveQueue(s, reader, setup.ReceiveBufferBytes, len(workers) > 1)
@@ -104,6 +104,12 @@ func (s *hostedSwitch) Send(peer string, link pb.Link, datagram []byte) (err err
 		f.capture.writeDatagram(s.address.resolveTunnel(link), f.addresses[peer].Tunnel.Addr(), link, datagram)
 	}
 	return nil
+}
+
+// getOuterHeader returns the header that sendFromSocket gives, and for which a trunk stands.
+func (s *hostedSwitch) getOuterHeader(peer string, link pb.Link) agent.OuterHeader {
+	source := s.address.resolveTunnel(link)
+	return agent.OuterHeader{Source: source.Addr(), Destination: s.worker.fleet.addresses[peer].Tunnel.Addr(), SourcePort: source.Port()}
 }
 
 // sendFromSocket sends from the switch's own socket, whose address tells the receiver which switch sent datagram.

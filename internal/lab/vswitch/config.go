@@ -42,9 +42,10 @@ type Config struct {
 	// LinkClock times the delay of links, which a pause of the switch must not extend. It defaults to Clock.
 	LinkClock agent.Clock
 	Underlay  Underlay
-	// Output and Ledger may be nil.
-	Output PortOutput
-	Ledger Ledger
+	// GetOuterHeader describes the datagrams that Underlay sends to peer. It, Output and Ledger may be nil.
+	GetOuterHeader func(peer string, link pb.Link) agent.OuterHeader
+	Output         PortOutput
+	Ledger         Ledger
 	// MaxRuleCount bounds the agent's rules; 0 means DefaultMaxRuleCount.
 	MaxRuleCount int
 	// ThreadCount is the number of timer callbacks that may forward queued and delayed packets at once; 0 means 1. The

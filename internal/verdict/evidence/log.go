@@ -88,6 +88,7 @@ type Log struct {
 	recordCount  int
 	counters     flowCounters
 	join         joinState
+	outerHeaders outerHeaderTable
 	// restartedSwitchIDs has the switch of each epoch that is not the first of its switch.
 	restartedSwitchIDs []string
 	// foreignFlowIndexes has the first flow of each packet that the latest summary has excluded for a reused tuple or a shared mark.
@@ -233,6 +234,10 @@ func (l *Log) AddBatch(switchID string, batch *pb.RecordBatch) error {
 func (l *Log) addRecords(epoch *Epoch, batch *pb.RecordBatch, flowIndexes []uint16) {
 	// eventIndexes has the log's index of each event of batch plus 1, or 0 until a record with a packet ID has that event.
 	eventIndexes := make([]uint16, len(batch.GetEvents()))
+	headerNumbers := make([]uint16, len(batch.GetEvents()))
+	for index, event := range batch.GetEvents() {
+		headerNumbers[index] = l.outerHeaders.intern(event.GetOuterHeader())
+	}
 	// run gets the new records with consecutive sequence numbers. All runs of the batch share one allocation.
 	run := recordRun{epochIndex: epoch.index}
 	remainingCount := len(batch.GetSequenceDeltas()) + 1
@@ -247,6 +252,7 @@ func (l *Log) addRecords(epoch *Epoch, batch *pb.RecordBatch, flowIndexes []uint
 		}
 		event := batch.Events[row.EventIndex]
 		added := storedRecord{time: int64(row.Time), packetID: row.PacketID, size: row.Size, flowIndex: flowIndexes[row.FlowIndex], fingerprint: row.Fingerprint}
+		added.outerHeaderNumber = headerNumbers[row.EventIndex]
 		if row.PacketID.IsVisitNumber() {
 			if row.FlowCount != 0 {
 				recent := &recentCounters[event.GetKind()]
@@ -324,9 +330,9 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 		if l.eventIndexes == nil {
 			l.eventIndexes = map[eventKey]uint16{}
 		}
-		if event.GetMarkMissing() != key.markMissing {
+		if event.GetMarkMissing() != key.markMissing || event.GetOuterHeader() != nil {
 			event = proto.CloneOf(event)
-			event.MarkMissing = key.markMissing
+			event.MarkMissing, event.OuterHeader = key.markMissing, nil
 		}
 		index = uint16(len(l.events))
 		l.eventIndexes[key] = index

@@ -17,6 +17,8 @@ type storedRecord struct {
 	fingerprint                                uint32
 	packetID                                   mark.PacketID
 	eventIndex, flowIndex, size, counterNumber uint16
+	// outerHeaderNumber is a result of outerHeaderTable.intern.
+	outerHeaderNumber uint16
 	// visitNumber is 0 unless the packet arrived with the compact mark. isInterchangeable is then set if the record may be that
 	// of an equal packet with another ID, so that its flowCount is no anchor. With isUnattributed, summaries leave the record out.
 	visitNumber                       mark.PacketID
@@ -37,7 +39,8 @@ type record struct {
 	flowCount, fingerprint                                 uint32
 	epochIndex, eventIndex, flowIndex, size, counterNumber uint16
 	// loggedEventIndex is that of the event as it was logged, with its receive delay.
-	loggedEventIndex uint16
+	loggedEventIndex  uint16
+	outerHeaderNumber uint16
 	// markCheck is a pb.MarkCheck. hasVanished is set on a leave with a mark that no record follows.
 	markCheck   uint8
 	hasVanished bool
@@ -111,6 +114,7 @@ func (l *Log) sortByPacket() *packetTable {
 			table.packets[stored.packetID] = append(table.packets[stored.packetID], record{
 				time: stored.time, epochIndex: run.epochIndex, eventIndex: eventIndex, flowIndex: stored.flowIndex, size: stored.size,
 				loggedEventIndex: stored.eventIndex, flowCount: stored.flowCount, fingerprint: stored.fingerprint, counterNumber: stored.counterNumber,
+				outerHeaderNumber: stored.outerHeaderNumber,
 			})
 		}
 	}

@@ -80,6 +80,7 @@ func (l *Log) summarizeTable(table *packetTable, evidence *pb.Evidence) *proof.P
 	s.prover.ProbePauseDuration = probePauseDuration
 	s.addWildcardCoverages()
 	s.addUnmarkedLosses()
+	s.addLinkHeaders(links)
 	for _, packetIDs := range s.groupPackets() {
 		s.addStepGroups(packetIDs)
 	}

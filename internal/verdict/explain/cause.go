@@ -181,6 +181,8 @@ func (w wording) suggestForSite(site *pb.LossSite, result *pb.DirectionResult) a
 	switch {
 	case w.isLossBySize(site, result):
 		return suggestForLossBySize(site, result)
+	case followsPath(site):
+		return suggestForLossyPath(site)
 	case site.GetKind() == pb.SiteKind_before_hop && site.GetReceiverNicDropped() && countLossyLinksInto(result, switchID) > 1:
 		return advice{
 			switchOwner, "Check the NIC of " + switchID + ", which discarded packets. Then have the underlay checked.",

@@ -54,9 +54,15 @@ func findCauseDirection(results []*pb.DirectionResult, cause *pb.Uncertainty) *p
 }
 
 func hasEdge(result *pb.DirectionResult, fromID, toID string) bool {
+	return findEdge(result, fromID, toID) != nil
+}
+
+func findEdge(result *pb.DirectionResult, fromID, toID string) *pb.PathEdge {
 	nodes := result.GetNodes()
-	return slices.ContainsFunc(result.GetEdges(), func(edge *pb.PathEdge) bool {
-		from, to := int(edge.GetFromNodeIndex()), int(edge.GetToNodeIndex())
-		return from < len(nodes) && to < len(nodes) && nodes[from].GetSwitchId() == fromID && nodes[to].GetSwitchId() == toID
-	})
+	for _, edge := range result.GetEdges() {
+		if from, to := int(edge.GetFromNodeIndex()), int(edge.GetToNodeIndex()); from < len(nodes) && to < len(nodes) && nodes[from].GetSwitchId() == fromID && nodes[to].GetSwitchId() == toID {
+			return edge
+		}
+	}
+	return nil
 }

@@ -193,6 +193,8 @@ func (w wording) locateSite(group packetGroup) string {
 	switch {
 	case w.isLossBySize(site, group.result):
 		cause = fmt.Sprintf("only packets of %d bytes or more, as in an MTU black hole", site.GetSizes().GetMinBytes())
+	case followsPath(site):
+		cause = describeLostSubset(site)
 	case site.GetKind() == pb.SiteKind_before_hop:
 		cause = "sent into the underlay, and not received " + formatArrivalTimeout(site)
 	case drop.GetIsDefaultDeny() || IsDenial(site) && drop.GetRuleId() == "" && !drop.GetIsRuleUnknown():

@@ -40,6 +40,10 @@ func (g verdictGenerator) generateSite(packetCount uint32) *pb.LossSite {
 	switch g.IntN(6) {
 	case 0:
 		site.Kind, site.Drop = pb.SiteKind_before_hop, &pb.Drop{Reason: pb.DropReason_unknown}
+		site.Underlay = pick(g, nil, &pb.UnderlayReport{
+			FollowsInterface: g.isOneIn(3), FollowsSourcePort: g.isOneIn(3), FollowsSize: g.isOneIn(3),
+			Paths: []*pb.UnderlayPath{{Header: &pb.OuterHeader{InterfaceName: "eth1"}, LostCount: 1}, {Header: &pb.OuterHeader{InterfaceName: "eth2"}, LostCount: g.Uint32N(2)}},
+		})
 	case 1:
 		site.Drop = &pb.Drop{
 			Reason: pb.DropReason_acl_deny, RuleId: pick(g, "", "7", verdict.HiddenName), RuleGroup: pick(g, "", "group-2", strings.Repeat("long name ", 20)),

@@ -58,10 +58,18 @@ func FormatMarkdown(trace *pb.Trace) string {
 	for _, notice := range ListNotices(&pb.WatchTraceResponse{Trace: trace}, FlagNames) {
 		fmt.Fprintf(&builder, "**Provisional:** %s\n\n", EscapeMarkdown(notice.Text))
 	}
+	for _, report := range DescribeUnderlay(trace) {
+		fmt.Fprintf(&builder, "**%s**\n\n%s\n", EscapeMarkdown(report.Title), formatMarkdownFacts(report.Facts))
+	}
 	for _, path := range DescribePaths(trace) {
 		writeMarkdownPath(&builder, path)
 	}
-	for _, fact := range ListFacts(trace) {
+	return builder.String() + formatMarkdownFacts(ListFacts(trace))
+}
+
+func formatMarkdownFacts(facts []Fact) string {
+	var builder strings.Builder
+	for _, fact := range facts {
 		fmt.Fprintf(&builder, "- %s: %s\n", fact.Label, EscapeMarkdown(fact.Value))
 	}
 	return builder.String()

@@ -1,33 +1,37 @@
 package explain
 
 import (
+	"cmp"
 	"fmt"
 
+	"github.com/curiocloud/hoptrace/internal/verdict"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// maxSizeCoincidence bounds the probability that loss which ignores the size is called an MTU black hole.
-const maxSizeCoincidence = 0.001
-
-// isLossBySize reports whether site has no logged reason, and lost only packets that are larger than every delivered one.
-// If the loss ignores the size, the lost packets are the largest ones in at most 1 of "all choose lost" samples.
+// isLossBySize reports whether site has no logged reason, and lost only packets that are larger than those which passed.
 func (w wording) isLossBySize(site *pb.LossSite, result *pb.DirectionResult) bool {
-	deliveredBytes := result.GetDeliveredSizes().GetMaxBytes()
-	if !w.advisesByObstacle() || site.GetDrop().GetReason() > pb.DropReason_unknown || deliveredBytes == 0 || site.GetSizes().GetMinBytes() <= deliveredBytes {
-		return false
+	if underlay := site.GetUnderlay(); underlay != nil {
+		return underlay.GetFollowsSize()
 	}
-	coincidence := 1.0
-	for lostCount := uint32(1); lostCount <= site.GetPacketCount() && coincidence > maxSizeCoincidence; lostCount++ {
-		coincidence *= float64(lostCount) / float64(result.GetDeliveredCount()+lostCount)
-	}
-	return coincidence <= maxSizeCoincidence
+	return w.advisesByObstacle() && site.GetDrop().GetReason() <= pb.DropReason_unknown && verdict.IsLossBySize(site, result.GetDeliveredSizes(), result.GetDeliveredCount())
+}
+
+// getPassedSizes returns the sizes of the packets that crossed the link of site if they are known, and otherwise of the delivered ones.
+func getPassedSizes(site *pb.LossSite, result *pb.DirectionResult) *pb.SizeRange {
+	return cmp.Or(site.GetUnderlay().GetArrivedSizes(), result.GetDeliveredSizes())
 }
 
 func suggestForLossBySize(site *pb.LossSite, result *pb.DirectionResult) advice {
-	return advice{
+	step := advice{
 		getSiteOwner(site), "Raise the MTU " + FormatSiteLocation(site) + ", or have the guests lower theirs.",
 		fmt.Sprintf("Check the MTU %s: packets of up to %d bytes passed, and those of %d bytes or more did not, as in an MTU black hole. "+
 			"A tunnel adds 50 bytes or more to these sizes. Raise that MTU, or lower the guests'.",
-			FormatSiteLocation(site), result.GetDeliveredSizes().GetMaxBytes(), site.GetSizes().GetMinBytes()),
+			FormatSiteLocation(site), getPassedSizes(site, result).GetMaxBytes(), site.GetSizes().GetMinBytes()),
 	}
+	// The size comes first: it explains why connections with large packets fail, and a faulty path would take just those only by chance.
+	if followsPath(site) {
+		step.brief = "Check the MTU " + FormatSiteLocation(site) + ". If it is right, check the path that the lost packets' outer source ports take."
+		step.text += " If the MTU is right, the path may be faulty. " + suggestForLossyPath(site).text
+	}
+	return step
 }

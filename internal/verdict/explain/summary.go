@@ -259,7 +259,7 @@ func (w wording) summarizeSite(group packetGroup, isFirstSite bool) string {
 		}
 		unverified = fmt.Sprintf("%s vanished %s, before a counter could rule out lost marks", subject, location)
 	}
-	return joinClauses(text+prefixIfSet(", ", w.formatSiteTimes(result, site)), sizes, unverified)
+	return joinClauses(text+prefixIfSet(", ", w.formatSiteTimes(result, site)), describeLossPattern(site), sizes, unverified)
 }
 
 // formatUnmarkedLoss words a site that has lost no marked packet.
@@ -332,8 +332,8 @@ func compareSizes(site *pb.LossSite, result *pb.DirectionResult) string {
 		return ""
 	}
 	text := "lost packets had " + formatSizes(site.GetSizes())
-	if result.GetDeliveredSizes().GetMaxBytes() != 0 {
-		text += ", delivered ones " + formatSizes(result.GetDeliveredSizes())
+	if passed := getPassedSizes(site, result); passed.GetMaxBytes() != 0 {
+		text += ", delivered ones " + formatSizes(passed)
 	}
 	return text
 }

@@ -60,11 +60,15 @@ func FormatText(trace *pb.Trace, style Style) string {
 	var builder strings.Builder
 	fmt.Fprintf(&builder, "Trace %s: %s\n\n", Sanitize(trace.GetId()), FormatSubject(trace))
 	builder.WriteString(FormatVerdictText(trace, style) + "\n")
-	for _, fact := range ListFacts(trace) {
-		label := fmt.Sprintf("%-14s", fact.Label)
-		style.writeWrapped(&builder, style.Paint(ToneMuted, label), strings.Repeat(" ", len(label)), ToneNeutral, fact.Value)
-	}
+	style.writeFacts(&builder, "%-14s", ListFacts(trace))
 	return builder.String()
+}
+
+func (s Style) writeFacts(builder *strings.Builder, labelFormat string, facts []Fact) {
+	for _, fact := range facts {
+		label := fmt.Sprintf(labelFormat, fact.Label)
+		s.writeWrapped(builder, s.Paint(ToneMuted, label), strings.Repeat(" ", len(label)), ToneNeutral, fact.Value)
+	}
 }
 
 // FormatVerdictText returns the lead of trace, its headline, its next step and the path of each direction.
@@ -86,6 +90,10 @@ func FormatVerdictText(trace *pb.Trace, style Style) string {
 	builder.WriteString("\n")
 	writeLine(ToneMuted, "Details", FormatHeadline(trace))
 	writeLine(ToneMuted, "Next", FormatNextStep(trace))
+	for _, report := range DescribeUnderlay(trace) {
+		builder.WriteString("\n" + report.Title + "\n")
+		style.writeFacts(&builder, "  %-10s", report.Facts)
+	}
 	for _, path := range DescribePaths(trace) {
 		builder.WriteString("\n" + formatPath(path, style))
 	}

@@ -373,8 +373,10 @@ type Evidence struct {
 	MarginPauses []*MarginPause `protobuf:"bytes,220,rep,name=margin_pauses,json=marginPauses,proto3" json:"margin_pauses,omitempty"`
 	// Set only if every marked packet was delivered, for hops and links whose counts miss packets.
 	UnmarkedLosses []*UnmarkedLoss `protobuf:"bytes,250,rep,name=unmarked_losses,json=unmarkedLosses,proto3" json:"unmarked_losses,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only for the links on which packets vanished.
+	LinkHeaders   []*LinkHeaders `protobuf:"bytes,350,rep,name=link_headers,json=linkHeaders,proto3" json:"link_headers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
@@ -662,6 +664,13 @@ func (x *Evidence) GetMarginPauses() []*MarginPause {
 func (x *Evidence) GetUnmarkedLosses() []*UnmarkedLoss {
 	if x != nil {
 		return x.UnmarkedLosses
+	}
+	return nil
+}
+
+func (x *Evidence) GetLinkHeaders() []*LinkHeaders {
+	if x != nil {
+		return x.LinkHeaders
 	}
 	return nil
 }
@@ -2329,7 +2338,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\"\xc4\r\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\x1a\x1ahoptrace/v1/underlay.proto\"\x82\x0e\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x1d\n" +
@@ -2372,7 +2381,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x0ewaits_for_loss\x18d \x01(\bR\fwaitsForLoss\x12L\n" +
 	"\x12wildcard_coverages\x18e \x03(\v2\x1d.hoptrace.v1.WildcardCoverageR\x11wildcardCoverages\x12>\n" +
 	"\rmargin_pauses\x18\xdc\x01 \x03(\v2\x18.hoptrace.v1.MarginPauseR\fmarginPauses\x12C\n" +
-	"\x0funmarked_losses\x18\xfa\x01 \x03(\v2\x19.hoptrace.v1.UnmarkedLossR\x0eunmarkedLossesJ\x04\b\x15\x10\x16\"\xe9\x01\n" +
+	"\x0funmarked_losses\x18\xfa\x01 \x03(\v2\x19.hoptrace.v1.UnmarkedLossR\x0eunmarkedLosses\x12<\n" +
+	"\flink_headers\x18\xde\x02 \x03(\v2\x18.hoptrace.v1.LinkHeadersR\vlinkHeadersJ\x04\b\x15\x10\x16\"\xe9\x01\n" +
 	"\fUnmarkedLoss\x12#\n" +
 	"\rbalance_index\x18\x01 \x01(\rR\fbalanceIndex\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\x121\n" +
@@ -2623,15 +2633,16 @@ var file_hoptrace_v1_evidence_proto_goTypes = []any{
 	(*Event)(nil),            // 21: hoptrace.v1.Event
 	(*NetworkFlow)(nil),      // 22: hoptrace.v1.NetworkFlow
 	(*Interval)(nil),         // 23: hoptrace.v1.Interval
-	(*Drop)(nil),             // 24: hoptrace.v1.Drop
-	(*Range)(nil),            // 25: hoptrace.v1.Range
-	(*Flow)(nil),             // 26: hoptrace.v1.Flow
-	(*PacketFilter)(nil),     // 27: hoptrace.v1.PacketFilter
-	(ArmState)(0),            // 28: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),    // 29: hoptrace.v1.SamplerStatus
-	(*Watermark)(nil),        // 30: hoptrace.v1.Watermark
-	(*Gap)(nil),              // 31: hoptrace.v1.Gap
-	(*CounterReading)(nil),   // 32: hoptrace.v1.CounterReading
+	(*LinkHeaders)(nil),      // 24: hoptrace.v1.LinkHeaders
+	(*Drop)(nil),             // 25: hoptrace.v1.Drop
+	(*Range)(nil),            // 26: hoptrace.v1.Range
+	(*Flow)(nil),             // 27: hoptrace.v1.Flow
+	(*PacketFilter)(nil),     // 28: hoptrace.v1.PacketFilter
+	(ArmState)(0),            // 29: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),    // 30: hoptrace.v1.SamplerStatus
+	(*Watermark)(nil),        // 31: hoptrace.v1.Watermark
+	(*Gap)(nil),              // 32: hoptrace.v1.Gap
+	(*CounterReading)(nil),   // 33: hoptrace.v1.CounterReading
 }
 var file_hoptrace_v1_evidence_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.Evidence.end_cause:type_name -> hoptrace.v1.EndCause
@@ -2651,34 +2662,35 @@ var file_hoptrace_v1_evidence_proto_depIdxs = []int32{
 	8,  // 14: hoptrace.v1.Evidence.wildcard_coverages:type_name -> hoptrace.v1.WildcardCoverage
 	7,  // 15: hoptrace.v1.Evidence.margin_pauses:type_name -> hoptrace.v1.MarginPause
 	5,  // 16: hoptrace.v1.Evidence.unmarked_losses:type_name -> hoptrace.v1.UnmarkedLoss
-	23, // 17: hoptrace.v1.UnmarkedLoss.interval:type_name -> hoptrace.v1.Interval
-	24, // 18: hoptrace.v1.UnmarkedLoss.drop:type_name -> hoptrace.v1.Drop
-	6,  // 19: hoptrace.v1.UnmarkedLoss.matches:type_name -> hoptrace.v1.FingerprintMatch
-	3,  // 20: hoptrace.v1.WildcardCoverage.direction:type_name -> hoptrace.v1.Direction
-	3,  // 21: hoptrace.v1.Destination.direction:type_name -> hoptrace.v1.Direction
-	3,  // 22: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
-	0,  // 23: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
-	3,  // 24: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
-	23, // 25: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
-	25, // 26: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
-	3,  // 27: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
-	26, // 28: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
-	27, // 29: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
-	25, // 30: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
-	28, // 31: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
-	29, // 32: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
-	17, // 33: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
-	30, // 34: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
-	31, // 35: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
-	25, // 36: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
-	32, // 37: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
-	19, // 38: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
-	1,  // 39: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	24, // 17: hoptrace.v1.Evidence.link_headers:type_name -> hoptrace.v1.LinkHeaders
+	23, // 18: hoptrace.v1.UnmarkedLoss.interval:type_name -> hoptrace.v1.Interval
+	25, // 19: hoptrace.v1.UnmarkedLoss.drop:type_name -> hoptrace.v1.Drop
+	6,  // 20: hoptrace.v1.UnmarkedLoss.matches:type_name -> hoptrace.v1.FingerprintMatch
+	3,  // 21: hoptrace.v1.WildcardCoverage.direction:type_name -> hoptrace.v1.Direction
+	3,  // 22: hoptrace.v1.Destination.direction:type_name -> hoptrace.v1.Direction
+	3,  // 23: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
+	0,  // 24: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
+	3,  // 25: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
+	23, // 26: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
+	26, // 27: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
+	3,  // 28: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
+	27, // 29: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
+	28, // 30: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
+	26, // 31: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
+	29, // 32: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
+	30, // 33: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
+	17, // 34: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
+	31, // 35: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
+	32, // 36: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
+	26, // 37: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
+	33, // 38: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
+	19, // 39: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
+	1,  // 40: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_evidence_proto_init() }
@@ -2687,6 +2699,7 @@ func file_hoptrace_v1_evidence_proto_init() {
 		return
 	}
 	file_hoptrace_v1_record_proto_init()
+	file_hoptrace_v1_underlay_proto_init()
 	file_hoptrace_v1_evidence_proto_msgTypes[11].OneofWrappers = []any{}
 	file_hoptrace_v1_evidence_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}

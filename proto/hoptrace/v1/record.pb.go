@@ -837,8 +837,10 @@ type Event struct {
 	HasCompactMark bool `protobuf:"varint,130,opt,name=has_compact_mark,json=hasCompactMark,proto3" json:"has_compact_mark,omitempty"`
 	// Set by collectors on a leave: the hop logged this switch as the peer, and an AddressPeriod shows that peer had its address.
 	AddressedSwitchId string `protobuf:"bytes,131,opt,name=addressed_switch_id,json=addressedSwitchId,proto3" json:"addressed_switch_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set on a leave to a tunnel, if the switch knows it. Evidence has it in link_headers instead.
+	OuterHeader   *OuterHeader `protobuf:"bytes,350,opt,name=outer_header,json=outerHeader,proto3" json:"outer_header,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -974,6 +976,13 @@ func (x *Event) GetAddressedSwitchId() string {
 		return x.AddressedSwitchId
 	}
 	return ""
+}
+
+func (x *Event) GetOuterHeader() *OuterHeader {
+	if x != nil {
+		return x.OuterHeader
+	}
+	return nil
 }
 
 // Gap declares records that were numbered and then discarded. A later Gap with the same
@@ -2439,7 +2448,7 @@ var File_hoptrace_v1_record_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18hoptrace/v1/record.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/signed.proto\"\xf5\x01\n" +
+	"\x18hoptrace/v1/record.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/signed.proto\x1a\x1ahoptrace/v1/underlay.proto\"\xf5\x01\n" +
 	"\x04Flow\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12%\n" +
 	"\x0esource_address\x18\x02 \x01(\tR\rsourceAddress\x12$\n" +
@@ -2469,7 +2478,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\trule_name\x18\x14 \x01(\tR\bruleName\x12&\n" +
 	"\x0fis_default_deny\x18\x15 \x01(\bR\risDefaultDeny\x12!\n" +
 	"\fallow_groups\x18\x16 \x01(\tR\vallowGroups\x12\x17\n" +
-	"\x06detail\x18\x91\x01 \x01(\tR\x06detail\"\xc1\x04\n" +
+	"\x06detail\x18\x91\x01 \x01(\tR\x06detail\"\xff\x04\n" +
 	"\x05Event\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hoptrace.v1.EventKindR\x04kind\x12\x1b\n" +
 	"\thop_index\x18\x02 \x01(\rR\bhopIndex\x12%\n" +
@@ -2487,7 +2496,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\tis_routed\x18\f \x01(\bR\bisRouted\x12!\n" +
 	"\fis_addressed\x18d \x01(\bR\visAddressed\x12)\n" +
 	"\x10has_compact_mark\x18\x82\x01 \x01(\bR\x0ehasCompactMark\x12/\n" +
-	"\x13addressed_switch_id\x18\x83\x01 \x01(\tR\x11addressedSwitchId\"\xef\x02\n" +
+	"\x13addressed_switch_id\x18\x83\x01 \x01(\tR\x11addressedSwitchId\x12<\n" +
+	"\fouter_header\x18\xde\x02 \x01(\v2\x18.hoptrace.v1.OuterHeaderR\vouterHeader\"\xef\x02\n" +
 	"\x03Gap\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\rR\rfirstSequence\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x12\x1d\n" +
@@ -2756,7 +2766,8 @@ var file_hoptrace_v1_record_proto_goTypes = []any{
 	(*CounterReading)(nil),    // 22: hoptrace.v1.CounterReading
 	(*Range)(nil),             // 23: hoptrace.v1.Range
 	(*Interval)(nil),          // 24: hoptrace.v1.Interval
-	(*SignedMessage)(nil),     // 25: hoptrace.v1.SignedMessage
+	(*OuterHeader)(nil),       // 25: hoptrace.v1.OuterHeader
+	(*SignedMessage)(nil),     // 26: hoptrace.v1.SignedMessage
 }
 var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	6,  // 0: hoptrace.v1.NetworkFlow.flow:type_name -> hoptrace.v1.Flow
@@ -2765,31 +2776,32 @@ var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	0,  // 3: hoptrace.v1.Event.kind:type_name -> hoptrace.v1.EventKind
 	1,  // 4: hoptrace.v1.Event.link:type_name -> hoptrace.v1.Link
 	9,  // 5: hoptrace.v1.Event.drop:type_name -> hoptrace.v1.Drop
-	10, // 6: hoptrace.v1.RecordBatch.events:type_name -> hoptrace.v1.Event
-	8,  // 7: hoptrace.v1.RecordBatch.flows:type_name -> hoptrace.v1.NetworkFlow
-	11, // 8: hoptrace.v1.RecordBatch.gaps:type_name -> hoptrace.v1.Gap
-	13, // 9: hoptrace.v1.RecordBatch.watermark:type_name -> hoptrace.v1.Watermark
-	25, // 10: hoptrace.v1.RecordBatch.receipt:type_name -> hoptrace.v1.SignedMessage
-	19, // 11: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
-	21, // 12: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
-	22, // 13: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
-	17, // 14: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
-	24, // 15: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
-	16, // 16: hoptrace.v1.Watermark.hop_readings:type_name -> hoptrace.v1.HopReading
-	15, // 17: hoptrace.v1.Watermark.fingerprint_answers:type_name -> hoptrace.v1.FingerprintAnswer
-	14, // 18: hoptrace.v1.Watermark.address_periods:type_name -> hoptrace.v1.AddressPeriod
-	18, // 19: hoptrace.v1.FlowReading.discards:type_name -> hoptrace.v1.DiscardCount
-	9,  // 20: hoptrace.v1.DiscardCount.drop:type_name -> hoptrace.v1.Drop
-	5,  // 21: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
-	24, // 22: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
-	20, // 23: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
-	20, // 24: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
-	20, // 25: hoptrace.v1.SamplerStatus.enclosed_matches:type_name -> hoptrace.v1.MatchCounts
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	25, // 6: hoptrace.v1.Event.outer_header:type_name -> hoptrace.v1.OuterHeader
+	10, // 7: hoptrace.v1.RecordBatch.events:type_name -> hoptrace.v1.Event
+	8,  // 8: hoptrace.v1.RecordBatch.flows:type_name -> hoptrace.v1.NetworkFlow
+	11, // 9: hoptrace.v1.RecordBatch.gaps:type_name -> hoptrace.v1.Gap
+	13, // 10: hoptrace.v1.RecordBatch.watermark:type_name -> hoptrace.v1.Watermark
+	26, // 11: hoptrace.v1.RecordBatch.receipt:type_name -> hoptrace.v1.SignedMessage
+	19, // 12: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
+	21, // 13: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
+	22, // 14: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
+	17, // 15: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
+	24, // 16: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
+	16, // 17: hoptrace.v1.Watermark.hop_readings:type_name -> hoptrace.v1.HopReading
+	15, // 18: hoptrace.v1.Watermark.fingerprint_answers:type_name -> hoptrace.v1.FingerprintAnswer
+	14, // 19: hoptrace.v1.Watermark.address_periods:type_name -> hoptrace.v1.AddressPeriod
+	18, // 20: hoptrace.v1.FlowReading.discards:type_name -> hoptrace.v1.DiscardCount
+	9,  // 21: hoptrace.v1.DiscardCount.drop:type_name -> hoptrace.v1.Drop
+	5,  // 22: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
+	24, // 23: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
+	20, // 24: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
+	20, // 25: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
+	20, // 26: hoptrace.v1.SamplerStatus.enclosed_matches:type_name -> hoptrace.v1.MatchCounts
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_record_proto_init() }
@@ -2798,6 +2810,7 @@ func file_hoptrace_v1_record_proto_init() {
 		return
 	}
 	file_hoptrace_v1_signed_proto_init()
+	file_hoptrace_v1_underlay_proto_init()
 	file_hoptrace_v1_record_proto_msgTypes[0].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[5].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[7].OneofWrappers = []any{}

@@ -1107,8 +1107,10 @@ type LossSite struct {
 	// If it is not 0, no marked packet was lost, and packet_count is 0. At least this many other packets of the flow were proven lost
 	// here, by their fingerprints or by the hop's count of its discards. The flow counts give the extent of the loss.
 	UnmarkedPacketCount uint32 `protobuf:"varint,250,opt,name=unmarked_packet_count,json=unmarkedPacketCount,proto3" json:"unmarked_packet_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// before_hop: present if previous_switch_id reported the outer headers of its packets.
+	Underlay      *UnderlayReport `protobuf:"bytes,350,opt,name=underlay,proto3" json:"underlay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LossSite) Reset() {
@@ -1218,6 +1220,95 @@ func (x *LossSite) GetUnmarkedPacketCount() uint32 {
 	return 0
 }
 
+func (x *LossSite) GetUnderlay() *UnderlayReport {
+	if x != nil {
+		return x.Underlay
+	}
+	return nil
+}
+
+// UnderlayReport narrows a lossy link down to physical paths.
+type UnderlayReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those with the most lost packets first.
+	Paths []*UnderlayPath `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Sizes at the first hop, of the marked packets that crossed the link.
+	ArrivedSizes *SizeRange `protobuf:"bytes,2,opt,name=arrived_sizes,json=arrivedSizes,proto3" json:"arrived_sizes,omitempty"`
+	// Only some interfaces, or else only some source ports, lost packets, while others delivered theirs at the same time.
+	// Loss that ignores a property sets its field in at most 1 of 1,000 samples. An unset field excludes nothing.
+	FollowsInterface  bool `protobuf:"varint,3,opt,name=follows_interface,json=followsInterface,proto3" json:"follows_interface,omitempty"`
+	FollowsSourcePort bool `protobuf:"varint,4,opt,name=follows_source_port,json=followsSourcePort,proto3" json:"follows_source_port,omitempty"`
+	// Every lost packet was larger than every one that crossed.
+	FollowsSize   bool `protobuf:"varint,5,opt,name=follows_size,json=followsSize,proto3" json:"follows_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnderlayReport) Reset() {
+	*x = UnderlayReport{}
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnderlayReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnderlayReport) ProtoMessage() {}
+
+func (x *UnderlayReport) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnderlayReport.ProtoReflect.Descriptor instead.
+func (*UnderlayReport) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *UnderlayReport) GetPaths() []*UnderlayPath {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *UnderlayReport) GetArrivedSizes() *SizeRange {
+	if x != nil {
+		return x.ArrivedSizes
+	}
+	return nil
+}
+
+func (x *UnderlayReport) GetFollowsInterface() bool {
+	if x != nil {
+		return x.FollowsInterface
+	}
+	return false
+}
+
+func (x *UnderlayReport) GetFollowsSourcePort() bool {
+	if x != nil {
+		return x.FollowsSourcePort
+	}
+	return false
+}
+
+func (x *UnderlayReport) GetFollowsSize() bool {
+	if x != nil {
+		return x.FollowsSize
+	}
+	return false
+}
+
 // The ends of a packet show whose rule refused it.
 type RefusedPacket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1234,7 +1325,7 @@ type RefusedPacket struct {
 
 func (x *RefusedPacket) Reset() {
 	*x = RefusedPacket{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1337,7 @@ func (x *RefusedPacket) String() string {
 func (*RefusedPacket) ProtoMessage() {}
 
 func (x *RefusedPacket) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1350,7 @@ func (x *RefusedPacket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedPacket.ProtoReflect.Descriptor instead.
 func (*RefusedPacket) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RefusedPacket) GetEntryPort() string {
@@ -1317,7 +1408,7 @@ type Uncertainty struct {
 
 func (x *Uncertainty) Reset() {
 	*x = Uncertainty{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1420,7 @@ func (x *Uncertainty) String() string {
 func (*Uncertainty) ProtoMessage() {}
 
 func (x *Uncertainty) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1433,7 @@ func (x *Uncertainty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uncertainty.ProtoReflect.Descriptor instead.
 func (*Uncertainty) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Uncertainty) GetReason() InconclusiveReason {
@@ -1425,7 +1516,7 @@ type SizeRange struct {
 
 func (x *SizeRange) Reset() {
 	*x = SizeRange{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1528,7 @@ func (x *SizeRange) String() string {
 func (*SizeRange) ProtoMessage() {}
 
 func (x *SizeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1541,7 @@ func (x *SizeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeRange.ProtoReflect.Descriptor instead.
 func (*SizeRange) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SizeRange) GetMinBytes() uint32 {
@@ -1500,7 +1591,7 @@ type PathNode struct {
 
 func (x *PathNode) Reset() {
 	*x = PathNode{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1603,7 @@ func (x *PathNode) String() string {
 func (*PathNode) ProtoMessage() {}
 
 func (x *PathNode) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1616,7 @@ func (x *PathNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathNode.ProtoReflect.Descriptor instead.
 func (*PathNode) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PathNode) GetSwitchId() string {
@@ -1668,7 +1759,7 @@ type PathEdge struct {
 
 func (x *PathEdge) Reset() {
 	*x = PathEdge{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1771,7 @@ func (x *PathEdge) String() string {
 func (*PathEdge) ProtoMessage() {}
 
 func (x *PathEdge) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1784,7 @@ func (x *PathEdge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathEdge.ProtoReflect.Descriptor instead.
 func (*PathEdge) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PathEdge) GetFromNodeIndex() uint32 {
@@ -1783,7 +1874,7 @@ type PacketGroup struct {
 
 func (x *PacketGroup) Reset() {
 	*x = PacketGroup{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1886,7 @@ func (x *PacketGroup) String() string {
 func (*PacketGroup) ProtoMessage() {}
 
 func (x *PacketGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1899,7 @@ func (x *PacketGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketGroup.ProtoReflect.Descriptor instead.
 func (*PacketGroup) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PacketGroup) GetPacketIds() []byte {
@@ -1850,7 +1941,7 @@ var File_hoptrace_v1_verdict_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\n" +
-	"\x19hoptrace/v1/verdict.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\"\x97\x03\n" +
+	"\x19hoptrace/v1/verdict.proto\x12\vhoptrace.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1ahoptrace/v1/evidence.proto\x1a\x18hoptrace/v1/record.proto\x1a\x1ahoptrace/v1/underlay.proto\"\x97\x03\n" +
 	"\aVerdict\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.hoptrace.v1.OutcomeR\aoutcome\x127\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1f.hoptrace.v1.InconclusiveReasonR\x06reason\x124\n" +
@@ -1919,7 +2010,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\bcoverage\x18\x01 \x01(\x0e2\x1a.hoptrace.v1.CountCoverageR\bcoverage\x12#\n" +
 	"\rentered_count\x18\x02 \x01(\x04R\fenteredCount\x12#\n" +
 	"\rmissing_count\x18\x03 \x01(\x04R\fmissingCount\x12+\n" +
-	"\x12lost_or_late_count\x18\x04 \x01(\x04R\x0flostOrLateCount\"\x85\x04\n" +
+	"\x12lost_or_late_count\x18\x04 \x01(\x04R\x0flostOrLateCount\"\xbf\x04\n" +
 	"\bLossSite\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.hoptrace.v1.SiteKindR\x04kind\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12,\n" +
@@ -1932,7 +2023,14 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\x14receiver_nic_dropped\x18\b \x01(\bR\x12receiverNicDropped\x12B\n" +
 	"\x0farrival_timeout\x18\t \x01(\v2\x19.google.protobuf.DurationR\x0earrivalTimeout\x12A\n" +
 	"\x0erefused_packet\x18P \x01(\v2\x1a.hoptrace.v1.RefusedPacketR\rrefusedPacket\x123\n" +
-	"\x15unmarked_packet_count\x18\xfa\x01 \x01(\rR\x13unmarkedPacketCount\"\xb8\x01\n" +
+	"\x15unmarked_packet_count\x18\xfa\x01 \x01(\rR\x13unmarkedPacketCount\x128\n" +
+	"\bunderlay\x18\xde\x02 \x01(\v2\x1b.hoptrace.v1.UnderlayReportR\bunderlay\"\xfe\x01\n" +
+	"\x0eUnderlayReport\x12/\n" +
+	"\x05paths\x18\x01 \x03(\v2\x19.hoptrace.v1.UnderlayPathR\x05paths\x12;\n" +
+	"\rarrived_sizes\x18\x02 \x01(\v2\x16.hoptrace.v1.SizeRangeR\farrivedSizes\x12+\n" +
+	"\x11follows_interface\x18\x03 \x01(\bR\x10followsInterface\x12.\n" +
+	"\x13follows_source_port\x18\x04 \x01(\bR\x11followsSourcePort\x12!\n" +
+	"\ffollows_size\x18\x05 \x01(\bR\vfollowsSize\"\xb8\x01\n" +
 	"\rRefusedPacket\x12\x1d\n" +
 	"\n" +
 	"entry_port\x18\x01 \x01(\tR\tentryPort\x12%\n" +
@@ -2064,7 +2162,7 @@ func file_hoptrace_v1_verdict_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_verdict_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_hoptrace_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_hoptrace_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_hoptrace_v1_verdict_proto_goTypes = []any{
 	(Outcome)(0),                // 0: hoptrace.v1.Outcome
 	(InconclusiveReason)(0),     // 1: hoptrace.v1.InconclusiveReason
@@ -2079,37 +2177,39 @@ var file_hoptrace_v1_verdict_proto_goTypes = []any{
 	(*TimelinePeriod)(nil),      // 10: hoptrace.v1.TimelinePeriod
 	(*FlowCounts)(nil),          // 11: hoptrace.v1.FlowCounts
 	(*LossSite)(nil),            // 12: hoptrace.v1.LossSite
-	(*RefusedPacket)(nil),       // 13: hoptrace.v1.RefusedPacket
-	(*Uncertainty)(nil),         // 14: hoptrace.v1.Uncertainty
-	(*SizeRange)(nil),           // 15: hoptrace.v1.SizeRange
-	(*PathNode)(nil),            // 16: hoptrace.v1.PathNode
-	(*PathEdge)(nil),            // 17: hoptrace.v1.PathEdge
-	(*PacketGroup)(nil),         // 18: hoptrace.v1.PacketGroup
-	(Direction)(0),              // 19: hoptrace.v1.Direction
-	(EndCause)(0),               // 20: hoptrace.v1.EndCause
-	(*durationpb.Duration)(nil), // 21: google.protobuf.Duration
-	(*Range)(nil),               // 22: hoptrace.v1.Range
-	(*Drop)(nil),                // 23: hoptrace.v1.Drop
-	(*Flow)(nil),                // 24: hoptrace.v1.Flow
-	(Link)(0),                   // 25: hoptrace.v1.Link
-	(ArmState)(0),               // 26: hoptrace.v1.ArmState
+	(*UnderlayReport)(nil),      // 13: hoptrace.v1.UnderlayReport
+	(*RefusedPacket)(nil),       // 14: hoptrace.v1.RefusedPacket
+	(*Uncertainty)(nil),         // 15: hoptrace.v1.Uncertainty
+	(*SizeRange)(nil),           // 16: hoptrace.v1.SizeRange
+	(*PathNode)(nil),            // 17: hoptrace.v1.PathNode
+	(*PathEdge)(nil),            // 18: hoptrace.v1.PathEdge
+	(*PacketGroup)(nil),         // 19: hoptrace.v1.PacketGroup
+	(Direction)(0),              // 20: hoptrace.v1.Direction
+	(EndCause)(0),               // 21: hoptrace.v1.EndCause
+	(*durationpb.Duration)(nil), // 22: google.protobuf.Duration
+	(*Range)(nil),               // 23: hoptrace.v1.Range
+	(*Drop)(nil),                // 24: hoptrace.v1.Drop
+	(*UnderlayPath)(nil),        // 25: hoptrace.v1.UnderlayPath
+	(*Flow)(nil),                // 26: hoptrace.v1.Flow
+	(Link)(0),                   // 27: hoptrace.v1.Link
+	(ArmState)(0),               // 28: hoptrace.v1.ArmState
 }
 var file_hoptrace_v1_verdict_proto_depIdxs = []int32{
 	0,  // 0: hoptrace.v1.Verdict.outcome:type_name -> hoptrace.v1.Outcome
 	1,  // 1: hoptrace.v1.Verdict.reason:type_name -> hoptrace.v1.InconclusiveReason
-	19, // 2: hoptrace.v1.Verdict.direction:type_name -> hoptrace.v1.Direction
+	20, // 2: hoptrace.v1.Verdict.direction:type_name -> hoptrace.v1.Direction
 	7,  // 3: hoptrace.v1.Verdict.directions:type_name -> hoptrace.v1.DirectionResult
-	20, // 4: hoptrace.v1.Verdict.end_cause:type_name -> hoptrace.v1.EndCause
-	21, // 5: hoptrace.v1.Verdict.transit_bound:type_name -> google.protobuf.Duration
-	19, // 6: hoptrace.v1.DirectionResult.direction:type_name -> hoptrace.v1.Direction
+	21, // 4: hoptrace.v1.Verdict.end_cause:type_name -> hoptrace.v1.EndCause
+	22, // 5: hoptrace.v1.Verdict.transit_bound:type_name -> google.protobuf.Duration
+	20, // 6: hoptrace.v1.DirectionResult.direction:type_name -> hoptrace.v1.Direction
 	0,  // 7: hoptrace.v1.DirectionResult.outcome:type_name -> hoptrace.v1.Outcome
-	14, // 8: hoptrace.v1.DirectionResult.cause:type_name -> hoptrace.v1.Uncertainty
+	15, // 8: hoptrace.v1.DirectionResult.cause:type_name -> hoptrace.v1.Uncertainty
 	12, // 9: hoptrace.v1.DirectionResult.loss_sites:type_name -> hoptrace.v1.LossSite
-	14, // 10: hoptrace.v1.DirectionResult.uncertainties:type_name -> hoptrace.v1.Uncertainty
-	16, // 11: hoptrace.v1.DirectionResult.nodes:type_name -> hoptrace.v1.PathNode
-	17, // 12: hoptrace.v1.DirectionResult.edges:type_name -> hoptrace.v1.PathEdge
-	18, // 13: hoptrace.v1.DirectionResult.packet_groups:type_name -> hoptrace.v1.PacketGroup
-	15, // 14: hoptrace.v1.DirectionResult.delivered_sizes:type_name -> hoptrace.v1.SizeRange
+	15, // 10: hoptrace.v1.DirectionResult.uncertainties:type_name -> hoptrace.v1.Uncertainty
+	17, // 11: hoptrace.v1.DirectionResult.nodes:type_name -> hoptrace.v1.PathNode
+	18, // 12: hoptrace.v1.DirectionResult.edges:type_name -> hoptrace.v1.PathEdge
+	19, // 13: hoptrace.v1.DirectionResult.packet_groups:type_name -> hoptrace.v1.PacketGroup
+	16, // 14: hoptrace.v1.DirectionResult.delivered_sizes:type_name -> hoptrace.v1.SizeRange
 	11, // 15: hoptrace.v1.DirectionResult.flow_counts:type_name -> hoptrace.v1.FlowCounts
 	8,  // 16: hoptrace.v1.DirectionResult.sample_period:type_name -> hoptrace.v1.Period
 	2,  // 17: hoptrace.v1.DirectionResult.sample_limit:type_name -> hoptrace.v1.SampleLimit
@@ -2117,40 +2217,43 @@ var file_hoptrace_v1_verdict_proto_depIdxs = []int32{
 	10, // 19: hoptrace.v1.DirectionResult.timeline:type_name -> hoptrace.v1.TimelinePeriod
 	9,  // 20: hoptrace.v1.DirectionResult.sample_restart:type_name -> hoptrace.v1.Interruption
 	9,  // 21: hoptrace.v1.DirectionResult.sample_end:type_name -> hoptrace.v1.Interruption
-	21, // 22: hoptrace.v1.Period.start:type_name -> google.protobuf.Duration
-	21, // 23: hoptrace.v1.Period.end:type_name -> google.protobuf.Duration
+	22, // 22: hoptrace.v1.Period.start:type_name -> google.protobuf.Duration
+	22, // 23: hoptrace.v1.Period.end:type_name -> google.protobuf.Duration
 	1,  // 24: hoptrace.v1.Interruption.reason:type_name -> hoptrace.v1.InconclusiveReason
 	8,  // 25: hoptrace.v1.Interruption.period:type_name -> hoptrace.v1.Period
 	8,  // 26: hoptrace.v1.TimelinePeriod.period:type_name -> hoptrace.v1.Period
-	22, // 27: hoptrace.v1.TimelinePeriod.packet_ids:type_name -> hoptrace.v1.Range
+	23, // 27: hoptrace.v1.TimelinePeriod.packet_ids:type_name -> hoptrace.v1.Range
 	3,  // 28: hoptrace.v1.FlowCounts.coverage:type_name -> hoptrace.v1.CountCoverage
 	4,  // 29: hoptrace.v1.LossSite.kind:type_name -> hoptrace.v1.SiteKind
-	23, // 30: hoptrace.v1.LossSite.drop:type_name -> hoptrace.v1.Drop
-	15, // 31: hoptrace.v1.LossSite.sizes:type_name -> hoptrace.v1.SizeRange
-	21, // 32: hoptrace.v1.LossSite.arrival_timeout:type_name -> google.protobuf.Duration
-	13, // 33: hoptrace.v1.LossSite.refused_packet:type_name -> hoptrace.v1.RefusedPacket
-	24, // 34: hoptrace.v1.RefusedPacket.flow:type_name -> hoptrace.v1.Flow
-	1,  // 35: hoptrace.v1.Uncertainty.reason:type_name -> hoptrace.v1.InconclusiveReason
-	21, // 36: hoptrace.v1.Uncertainty.unreachable_duration:type_name -> google.protobuf.Duration
-	8,  // 37: hoptrace.v1.Uncertainty.period:type_name -> hoptrace.v1.Period
-	25, // 38: hoptrace.v1.PathNode.exit_link:type_name -> hoptrace.v1.Link
-	24, // 39: hoptrace.v1.PathNode.flow_in:type_name -> hoptrace.v1.Flow
-	24, // 40: hoptrace.v1.PathNode.flow_out:type_name -> hoptrace.v1.Flow
-	21, // 41: hoptrace.v1.PathNode.mean_residence:type_name -> google.protobuf.Duration
-	21, // 42: hoptrace.v1.PathNode.max_residence:type_name -> google.protobuf.Duration
-	26, // 43: hoptrace.v1.PathNode.state:type_name -> hoptrace.v1.ArmState
-	11, // 44: hoptrace.v1.PathNode.flow_counts:type_name -> hoptrace.v1.FlowCounts
-	25, // 45: hoptrace.v1.PathEdge.link:type_name -> hoptrace.v1.Link
-	11, // 46: hoptrace.v1.PathEdge.flow_counts:type_name -> hoptrace.v1.FlowCounts
-	21, // 47: hoptrace.v1.PathEdge.mean_transit:type_name -> google.protobuf.Duration
-	21, // 48: hoptrace.v1.PathEdge.max_transit:type_name -> google.protobuf.Duration
-	21, // 49: hoptrace.v1.PathEdge.transit_uncertainty:type_name -> google.protobuf.Duration
-	5,  // 50: hoptrace.v1.PacketGroup.fate:type_name -> hoptrace.v1.Fate
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	24, // 30: hoptrace.v1.LossSite.drop:type_name -> hoptrace.v1.Drop
+	16, // 31: hoptrace.v1.LossSite.sizes:type_name -> hoptrace.v1.SizeRange
+	22, // 32: hoptrace.v1.LossSite.arrival_timeout:type_name -> google.protobuf.Duration
+	14, // 33: hoptrace.v1.LossSite.refused_packet:type_name -> hoptrace.v1.RefusedPacket
+	13, // 34: hoptrace.v1.LossSite.underlay:type_name -> hoptrace.v1.UnderlayReport
+	25, // 35: hoptrace.v1.UnderlayReport.paths:type_name -> hoptrace.v1.UnderlayPath
+	16, // 36: hoptrace.v1.UnderlayReport.arrived_sizes:type_name -> hoptrace.v1.SizeRange
+	26, // 37: hoptrace.v1.RefusedPacket.flow:type_name -> hoptrace.v1.Flow
+	1,  // 38: hoptrace.v1.Uncertainty.reason:type_name -> hoptrace.v1.InconclusiveReason
+	22, // 39: hoptrace.v1.Uncertainty.unreachable_duration:type_name -> google.protobuf.Duration
+	8,  // 40: hoptrace.v1.Uncertainty.period:type_name -> hoptrace.v1.Period
+	27, // 41: hoptrace.v1.PathNode.exit_link:type_name -> hoptrace.v1.Link
+	26, // 42: hoptrace.v1.PathNode.flow_in:type_name -> hoptrace.v1.Flow
+	26, // 43: hoptrace.v1.PathNode.flow_out:type_name -> hoptrace.v1.Flow
+	22, // 44: hoptrace.v1.PathNode.mean_residence:type_name -> google.protobuf.Duration
+	22, // 45: hoptrace.v1.PathNode.max_residence:type_name -> google.protobuf.Duration
+	28, // 46: hoptrace.v1.PathNode.state:type_name -> hoptrace.v1.ArmState
+	11, // 47: hoptrace.v1.PathNode.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	27, // 48: hoptrace.v1.PathEdge.link:type_name -> hoptrace.v1.Link
+	11, // 49: hoptrace.v1.PathEdge.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	22, // 50: hoptrace.v1.PathEdge.mean_transit:type_name -> google.protobuf.Duration
+	22, // 51: hoptrace.v1.PathEdge.max_transit:type_name -> google.protobuf.Duration
+	22, // 52: hoptrace.v1.PathEdge.transit_uncertainty:type_name -> google.protobuf.Duration
+	5,  // 53: hoptrace.v1.PacketGroup.fate:type_name -> hoptrace.v1.Fate
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_verdict_proto_init() }
@@ -2160,13 +2263,14 @@ func file_hoptrace_v1_verdict_proto_init() {
 	}
 	file_hoptrace_v1_evidence_proto_init()
 	file_hoptrace_v1_record_proto_init()
+	file_hoptrace_v1_underlay_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_verdict_proto_rawDesc), len(file_hoptrace_v1_verdict_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -142,7 +142,7 @@ type Event struct {
 	outerHeader
 	// Mark identifies the visit. It has this switch's hop index. SentMark is that of the bytes that were Sent.
 	Mark, SentMark [mark.Size]byte
-	// OuterDestination is the address to which a packet from a tunnel was sent.
+	// OuterDestination is the address to which a packet from a tunnel was sent. See also GetOuterSource.
 	OuterDestination Address
 	// Time is on CLOCK_MONOTONIC.
 	Time uint64
@@ -189,11 +189,16 @@ type Event struct {
 	HasCompactMark uint8
 	// RingNumber is 1 plus the ring that has an entry for the packet, or 0. RingPosition has the low bits of its position.
 	RingNumber uint8
-	_          [2]byte
+	// OuterSourcePort is that of a packet that was Sent to a tunnel.
+	OuterSourcePort uint16
 	// QueueDropCount has the low bits of that of the flow counter, when Count was read.
 	QueueDropCount uint32
 	RingPosition   uint32
 }
+
+// GetOuterSource returns the source address of a packet that was Sent to a tunnel. Its destination is Peer, so the address
+// shares the memory of OuterDestination: a larger Event would cost every counted packet.
+func (e *Event) GetOuterSource() netip.Addr { return e.OuterDestination.Get() }
 
 // slot holds the mark of a packet while it is in the switch. The packet carries the slot's index in skb->mark.
 type slot struct {

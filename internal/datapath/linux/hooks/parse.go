@@ -299,6 +299,12 @@ func (p *parser) findMarkOption(optionOffset, endOffset bpf.Memory) {
 	p.Set(p.offset, endOffset)
 }
 
+// readOuterSource sets the outer source address and port of event. It follows parseTunnel, and precedes parseFrame.
+func (p *parser) readOuterSource(event bpf.Memory) {
+	p.Copy(event.Field("OuterDestination"), event.Field("Source"))
+	p.Set(event.Field("OuterSourcePort"), event.Field("SourcePort"))
+}
+
 // readFirstOption sets the FirstOption of event if the tunnel header at headerOffset is that of Geneve, and has options.
 func (p *parser) readFirstOption(event, headerOffset bpf.Memory) {
 	p.If(event.Field("Link").Is(int32(pb.Link_geneve)), func() {

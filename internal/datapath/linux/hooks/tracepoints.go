@@ -64,7 +64,10 @@ func (a assembler) readLeavingPacket(device bpf.Memory, untraced bpf.Label) bpf.
 	a.IfElse(isUnderlay, func() {
 		headerOffset, optionOffset := p.parseTunnel(a.getGlobals(), event, "Destination")
 		a.If(optionOffset.IsNot(0), func() { p.read(event.Field("SentMark"), optionOffset.Plus(optionHeaderSize)) })
-		a.If(a.isFollowed(a.getTracedSocketMark()), func() { p.readFirstOption(event, headerOffset) })
+		a.If(a.isFollowed(a.getTracedSocketMark()), func() {
+			p.readFirstOption(event, headerOffset)
+			p.readOuterSource(event)
+		})
 	}, func() { a.Set(event.Field("PortIndex"), interfaceIndex) })
 	p.parseFrame(event)
 	a.countPackets(p, event, getArgument(0).Value, length, readSharedInfo[uint16](a, getArgument(0).Value, a.kernel.segmentationSize))
