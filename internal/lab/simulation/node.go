@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/draw"
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
@@ -32,7 +33,7 @@ type node struct {
 	// backlog is what waits for the end of a stall, in order: datagrams and the ends of drains.
 	backlog                     []func()
 	waitingCount, overflowCount uint64
-	epochCount, sentCount       uint64
+	epochCount                  uint64
 	externalFlows               []vswitch.PortFlow
 }
 
@@ -46,7 +47,7 @@ func (w *world) getNode(switchID string) *node {
 		Agent: agent.Config{ArmPerTrace: !w.schedule.ArmAhead, NewEpoch: n.drawEpoch, Signer: nameSigner(switchID), Retention: 5 * time.Minute},
 	})
 	n.vswitch = vswitch.New(vswitch.Config{
-		ID: switchID, Seed: w.schedule.Seed, Clock: n.injector.DatapathClock(), LinkClock: &w.clock, Underlay: n, Output: n, Ledger: &w.ledger, GetOuterHeader: n.getOuterHeader,
+		ID: switchID, Seed: w.schedule.Seed, Clock: n.injector.DatapathClock(), LinkClock: &w.clock, Underlay: n, Output: n, Ledger: &w.ledger, GetOuterHeader: hashOuterHeader,
 	})
 	w.nodesByID[switchID], w.nodes = n, append(w.nodes, n)
 	return n
@@ -57,12 +58,11 @@ func (n *node) drawEpoch() uint64 {
 	return uint64(draw.Key(n.world.schedule.Seed).WithText(n.id).WithNumber(n.epochCount)) | 1
 }
 
-// getOuterHeader draws an interface and a source port for each packet, so no fault follows either.
-func (n *node) getOuterHeader(string, pb.Link) agent.OuterHeader {
-	const sourcePortCount = 8
-	n.sentCount++
-	number := uint16(uint64(draw.Key(n.world.schedule.Seed).WithText(n.id).WithNumber(n.sentCount)) % sourcePortCount)
-	return agent.OuterHeader{SourcePort: 1 + number, InterfaceName: []string{"eth0", "eth1"}[number%2]}
+// hashOuterHeader chooses the source port and the member of a bond by tuple, as Linux does.
+func hashOuterHeader(_ string, _ pb.Link, tuple flow.Tuple) agent.OuterHeader {
+	const firstPort = 1 << 15
+	port := (tuple.SourcePort ^ tuple.DestinationPort) | firstPort
+	return agent.OuterHeader{SourcePort: port, InterfaceName: []string{"eth0", "eth1"}[port%2]}
 }
 
 // Send implements vswitch.Underlay.

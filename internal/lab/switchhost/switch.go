@@ -14,6 +14,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/agent/recordfile"
+	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
@@ -107,7 +108,7 @@ func (s *hostedSwitch) Send(peer string, link pb.Link, datagram []byte) (err err
 }
 
 // getOuterHeader returns the header that sendFromSocket gives, and for which a trunk stands.
-func (s *hostedSwitch) getOuterHeader(peer string, link pb.Link) agent.OuterHeader {
+func (s *hostedSwitch) getOuterHeader(peer string, link pb.Link, _ flow.Tuple) agent.OuterHeader {
 	source := s.address.resolveTunnel(link)
 	return agent.OuterHeader{Source: source.Addr(), Destination: s.worker.fleet.addresses[peer].Tunnel.Addr(), SourcePort: source.Port()}
 }

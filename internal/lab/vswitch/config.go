@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -42,8 +43,8 @@ type Config struct {
 	// LinkClock times the delay of links, which a pause of the switch must not extend. It defaults to Clock.
 	LinkClock agent.Clock
 	Underlay  Underlay
-	// GetOuterHeader describes the datagrams that Underlay sends to peer. It, Output and Ledger may be nil.
-	GetOuterHeader func(peer string, link pb.Link) agent.OuterHeader
+	// GetOuterHeader describes the datagrams of tuple that Underlay sends to peer. It, Output and Ledger may be nil.
+	GetOuterHeader func(peer string, link pb.Link, tuple flow.Tuple) agent.OuterHeader
 	Output         PortOutput
 	Ledger         Ledger
 	// MaxRuleCount bounds the agent's rules; 0 means DefaultMaxRuleCount.

@@ -105,7 +105,7 @@ func (j *job) reportTunnelLeave(sent wireMark) {
 	left := j.getHookPacket()
 	left.HasCompactMark = sent.isCompact
 	if getHeader := j.datapath.owner.config.GetOuterHeader; getHeader != nil && j.isMarked() {
-		left.OuterHeader = new(getHeader(j.nextHop.Peer, j.nextHop.Link))
+		left.OuterHeader = new(getHeader(j.nextHop.Peer, j.nextHop.Link, left.Flow))
 	}
 	if offload := j.datapath.offload; offload != nil {
 		offload.leaveToTunnel(j.offloaded, j.nextHop.Peer, j.nextHop.Link, sent.encoded, left)
