@@ -41,7 +41,7 @@ The first version passed its tests, which had only 200 packets. Runs overrate a 
 ## Real hosts
 
 `reproducers/connectors/bond-member-not-named` (Geneve, a bond, an emulated machine) and `lossy-ecmp-path-not-described` (VXLAN over IPv6) compare the reported ports with those
-that the fault's own rule recorded. With random loss, the second reports no pattern.
+that the fault's own rule recorded. With random loss, the second reports no pattern. `TestOVN` requires a whole header for its lossy links.
 
 ## Not done
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -258,6 +259,13 @@ func (c *cloud) checkHealthyTrace(name string, trace *pb.Trace) {
 	}
 }
 
+func hasWholeOuterHeader(site *pb.LossSite) bool {
+	return slices.ContainsFunc(site.GetUnderlay().GetPaths(), func(path *pb.UnderlayPath) bool {
+		header := path.GetHeader()
+		return header.GetSourceAddress() != header.GetDestinationAddress() && header.GetSourcePort() != 0 && header.GetInterfaceName() != ""
+	})
+}
+
 // checkFaultyLink requires that the link is named if it loses packets, and only then.
 func (c *cloud) checkFaultyLink(name string, fault linkFault, verdict *pb.Verdict) {
 	sites := verdict.GetDirections()[0].GetLossSites()
@@ -265,6 +273,8 @@ func (c *cloud) checkFaultyLink(name string, fault linkFault, verdict *pb.Verdic
 	switch {
 	case fault.hasLoss && (!isNamed || verdict.GetOutcome() != pb.Outcome_dropped):
 		c.Errorf("%s: the verdict is {%v}, expected dropped between hv1 and hv2", name, verdict)
+	case fault.hasLoss && !hasWholeOuterHeader(sites[0]):
+		c.Errorf("%s: the underlay report is {%v}, expected both addresses, the source port and the interface", name, sites[0].GetUnderlay())
 	case !fault.hasLoss && len(sites) > 0:
 		c.Errorf("%s: the verdict is {%v}, expected no site", name, verdict)
 	case fault.stripsMarks && verdict.GetReason() != pb.InconclusiveReason_mark_lost:
