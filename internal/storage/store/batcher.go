@@ -21,8 +21,8 @@ import (
 const (
 	maxBatchBytes = 512 << 10
 	// batchInterval is the time between the batches of one process, and so the most that it adds to an acknowledgement.
-	// See journal/trace-log.md.
-	batchInterval = 25 * time.Millisecond
+	// See journal/trace-log.md and journal/controller-floor.md.
+	batchInterval = 20 * time.Millisecond
 	// After burstPause without a batch, the next batchBurstCount start at once. The others start at a tick, where all
 	// controllers share one proposal.
 	batchBurstCount = 3
