@@ -73,8 +73,6 @@ type TraceResult struct {
 	// Outcome is unspecified without a verdict.
 	Outcome   pb.Outcome
 	Reference reference.Result
-	// DeadTime is when a switch of the path died while the trace ran, within maxLiveWait of the submission, or 0.
-	DeadTime ledger.Time
 	// Answerable is that of Reference, unless the trace was refused or cancelled.
 	Answerable bool
 	// Miss says why an answerable trace counts as not answered. It is empty otherwise.
@@ -94,7 +92,7 @@ type TraceResult struct {
 
 // IsLive reports whether the trace was acknowledged, and its flow has traffic and needs no dead switch.
 func (r *TraceResult) IsLive() bool {
-	return r.Acknowledged && !r.IsIdle && r.Reference.DeadSwitchID == "" && r.DeadTime == 0
+	return r.Acknowledged && !r.IsIdle && r.Reference.DeadSwitchID == ""
 }
 
 // IsAnswered reports whether an answerable trace is no miss, or any other trace has a conclusive outcome.

@@ -20,8 +20,6 @@ const (
 	requiredSiteShare = 0.1
 	// A no_loss verdict must rest on requiredSampleShare of the reference's sample.
 	requiredSampleShare = 0.8
-	// maxLiveWait is the target for the wait on a live path. A switch that dies later excuses no trace.
-	maxLiveWait = 25 * time.Second
 )
 
 // sampleFaultKinds are the tracer faults that can shorten a sample. A repeated message or a clock offset cannot.
@@ -41,9 +39,6 @@ func (c *traceCheck) score() {
 	result.Affected = c.isHitByFault(affectingFaultKinds...)
 	result.IsIdle = !c.limits.Probe && !slices.ContainsFunc(c.trace.Flows, func(flow traffic.Flow) bool { return flow.Pattern != traffic.Idle })
 	result.Reference = reference.Calculate(c.index, c.trace, c.submitTime)
-	if result.Reference.NextDeadTime < min(c.readableTime, c.submitTime.Add(maxLiveWait)) {
-		result.DeadTime = result.Reference.NextDeadTime
-	}
 	result.Answerable = result.Reference.Answerable && !c.trace.IsRefused() && !c.isCancelled()
 	if result.VerdictDelay = c.readableTime.Sub(c.submitTime); c.verdict == nil {
 		result.VerdictDelay = Infinite

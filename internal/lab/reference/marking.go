@@ -186,9 +186,6 @@ func (c *calculation) noteDeadTimes(taken *sample, reached *hop, instant time.Du
 		if dead.start <= instant && dead.end > c.submitTime && taken.DeadSwitchID == "" {
 			taken.DeadSwitchID, taken.DeadTime = reached.switchID, c.index.Run.StartTime.Add(dead.start)
 		}
-		if deadTime := c.index.Run.StartTime.Add(dead.start); dead.start > c.submitTime {
-			taken.NextDeadTime = min(cmp.Or(taken.NextDeadTime, deadTime), deadTime)
-		}
 	}
 }
 

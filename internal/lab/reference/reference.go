@@ -67,8 +67,6 @@ type Result struct {
 	// DeadSwitchID is a dead switch that the trace needs, which makes it unanswerable. It became unreachable at DeadTime.
 	DeadSwitchID string
 	DeadTime     ledger.Time
-	// NextDeadTime is when the first of the switches that the packets have reached dies after the submission, or 0.
-	NextDeadTime ledger.Time
 }
 
 // calculation is the state of Calculate. Its times count from the start of the run.

@@ -19,16 +19,14 @@ func (r *Report) measureAllWaits(traces []checker.TraceResult, h *history.Histor
 		trace := &traces[index]
 		switch switchID := trace.Reference.DeadSwitchID; {
 		case !trace.Acknowledged || trace.IsIdle:
-		case trace.IsLive():
+		case switchID == "":
 			allWaits = append(allWaits, trace.VerdictDelay)
 		default:
-			deadTime := cmp.Or(trace.Reference.DeadTime, trace.DeadTime)
-			if needTime := max(trace.SubmitTime, deadTime); switchID != "" {
-				needTimes[switchID] = min(cmp.Or(needTimes[switchID], needTime), needTime)
-			}
+			needTime := max(trace.SubmitTime, trace.Reference.DeadTime)
+			needTimes[switchID] = min(cmp.Or(needTimes[switchID], needTime), needTime)
 			wait := trace.VerdictDelay
 			if wait != checker.Infinite {
-				wait = max(0, wait-max(0, deadTime.Add(reference.DeadSwitchDuration).Sub(trace.SubmitTime)))
+				wait = max(0, wait-max(0, trace.Reference.DeadTime.Add(reference.DeadSwitchDuration).Sub(trace.SubmitTime)))
 			}
 			deadSwitchWaits = append(deadSwitchWaits, wait)
 		}
