@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -187,5 +188,30 @@ func TestCountsAreCompleteThroughAStandbyThatHasTheAddress(t *testing.T) {
 	result, _ := runScript(t, script)
 	if counts := result.GetDirections()[0].GetFlowCounts(); result.GetOutcome() != pb.Outcome_no_loss || counts.GetCoverage() != pb.CountCoverage_counts_complete {
 		t.Errorf("outcome = %s with the flow counts %v, expected no_loss and counts_complete", result.GetOutcome(), counts)
+	}
+}
+
+func formatChangingStandbyScript(traceOptions, stopPeriod string) string {
+	return `settings seed=3 arm_ahead arming_delay.p50=1.5s arming_delay.p99=3s record_delay.p50=200ms record_delay.p99=1s agent_delay=2ms
+flow reply packets_per_second=40
+ stage switch_ids=a link=vxlan
+ stage switch_ids=b standby_id=standby link=vxlan
+ stage switch_ids=c
+network-fault id=link kind=drop switch_id=a on_link probability=0.3
+trace tag=1 submit_time=100s window=1m deadline=5m hint_switch_ids=c ` + traceOptions + "\ntracer-fault switches=standby id=dead kind=stop_switch " + stopPeriod + "\n"
+}
+
+func TestLinkIsNamedBesideAStandbyThatStopsOrReturnsDuringTheSample(t *testing.T) {
+	for _, stopPeriod := range []string{"start=102s", "start=104s", "end=108s", "end=110s"} {
+		result, wait := runScript(t, formatChangingStandbyScript("packet_cap=300 marks_per_second=30 trace_replies", stopPeriod))
+		if result.GetOutcome() != pb.Outcome_dropped || wait > 25*time.Second {
+			t.Errorf("%s: outcome = %s after %s, expected dropped within 25 s", stopPeriod, result.GetOutcome(), wait)
+		}
+	}
+}
+
+func TestQueryToAStandbyThatHasStoppedDoesNotLastUntilTheDeadline(t *testing.T) {
+	if _, wait := runScript(t, formatChangingStandbyScript("packet_cap=60 marks_per_second=10", "start=110s")); wait > 100*time.Second {
+		t.Errorf("wait = %s, expected at most 100 s", wait)
 	}
 }

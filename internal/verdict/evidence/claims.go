@@ -276,6 +276,9 @@ func (s *summarizer) doubtUnclaimedStandbys(link *suspectLink) {
 		for other := range s.listOtherReceivers(link.senderID, receiver) {
 			check := s.checkClaim(other, &departure)
 			isStandby := other.GetFailoverGroupMask()&receiver.GetFailoverGroupMask() != 0
+			if isStandby && s.isExcludedByEchoes(other.GetSwitchId(), link, mark) {
+				continue
+			}
 			if check == pb.MarkCheck_claim_awaited && other.GetState() == pb.ArmState_armed {
 				mark.from.setMarkCheck(pb.MarkCheck_fingerprint_awaited)
 			} else if isStandby && (check == pb.MarkCheck_claim_awaited || check == pb.MarkCheck_claim_incomplete) {

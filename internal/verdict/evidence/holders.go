@@ -1,6 +1,8 @@
 package evidence
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/verdict/fact"
@@ -68,4 +70,18 @@ func (s *summarizer) isSilentStandby(link *suspectLink, standbyID string) bool {
 		}
 	}
 	return false
+}
+
+// isExcludedByEchoes reports whether the echoes of the sender of link show that standbyID did not run when mark left.
+func (s *summarizer) isExcludedByEchoes(standbyID string, link *suspectLink, mark passage) bool {
+	return fact.ExcludesStandby(s.log.epochs[mark.from.epochIndex].Watermark(), link.receiverID, standbyID, mark.from.time, mark.from.time)
+}
+
+// maxStandbyWait is for how long a query waits for an unreachable standby. The proof charges that wait to the receiver, so the
+// standby's being down would not end it.
+const maxStandbyWait = time.Minute
+
+func (s *summarizer) mayStillAnswer(standbyID string) bool {
+	standby := s.findHop(standbyID)
+	return standby.GetState() != pb.ArmState_unreachable || time.Duration(standby.GetUnreachableDuration()) < maxStandbyWait
 }

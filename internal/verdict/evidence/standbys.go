@@ -56,7 +56,7 @@ func (s *summarizer) doubtMarksBeforeStandbyCounters(link *suspectLink) {
 		for _, mark := range link.vanished {
 			check := pb.MarkCheck(mark.from.markCheck)
 			mayBeLost := check != pb.MarkCheck_marks_unchecked && check != pb.MarkCheck_marks_stripped
-			if mayBeLost && !s.isCleared(standbyID, link, mark) {
+			if mayBeLost && !s.isCleared(standbyID, link, mark) && !s.isExcludedByEchoes(standbyID, link, mark) {
 				mark.from.setMarkCheck(pb.MarkCheck_marks_unchecked)
 			}
 		}
@@ -71,7 +71,7 @@ func (e *Epoch) keepsFingerprints() bool { return e != nil && e.hasFingerprints 
 func (s *summarizer) checkStandbyRings(link *suspectLink, standbyID string) {
 	for _, mark := range link.vanished {
 		// The standby is asked together with the receiver.
-		if !mark.from.isProvenLost() && mark.from.getMarkCheck() != pb.MarkCheck_fingerprint_awaited {
+		if !mark.from.isProvenLost() && mark.from.getMarkCheck() != pb.MarkCheck_fingerprint_awaited || s.isExcludedByEchoes(standbyID, link, mark) {
 			continue
 		}
 		check := pb.MarkCheck_marks_unchecked
@@ -81,7 +81,7 @@ func (s *summarizer) checkStandbyRings(link *suspectLink, standbyID string) {
 			}
 			switch query := s.askForArrivals(link, standby, mark); {
 			case query == nil:
-			case query.answer == nil && check == pb.MarkCheck_marks_unchecked:
+			case query.answer == nil && check == pb.MarkCheck_marks_unchecked && s.mayStillAnswer(standbyID):
 				check = pb.MarkCheck_fingerprint_awaited
 			case query.answer != nil && query.getMaxCount() == 0 && query.isComplete(query.message.GetStart()):
 				check = mark.from.getMarkCheck()
