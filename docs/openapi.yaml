@@ -523,6 +523,10 @@ components:
         cpu_supply:
           title: cpu_supply
           $ref: '#/components/schemas/hoptrace.v1.CPUSupply'
+        expected_start_wait:
+          title: expected_start_wait
+          description: For how long a new batch trace would wait for its start, at the recent rate of starts.
+          $ref: '#/components/schemas/google.protobuf.Duration'
       title: CollectorStatus
       additionalProperties: false
     hoptrace.v1.CommonCause:

@@ -69,4 +69,3 @@ so a verdict cost no more, and the loss is unused CPU time. The limit of running
 
 - A tenant is known only after the inventory lookup, so a refusal for its share costs that lookup.
 - A datapath installs rules in the order of their arrival, whatever the class.
-- Batch traces that wait for a dead switch count as running, both for the start limit and for the backlog.

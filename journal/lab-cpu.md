@@ -94,3 +94,9 @@ at 30 s, but 11% with the new code at 2 minutes: any lag made the queue longer, 
 So a queue now also counts the packets that it really holds, and is full at twice its capacity plus 1,024, which it never reaches while it keeps its rate. The ledger
 has those drops as the fault's. With that, at a load of up to 310, the process had 0.35 GB and the first verdicts after 74 s. Its sockets still lost 2.6 million datagrams.
 **Whether the gateway keeps up on a machine of its own has not been measured.** Its threads share the locks of the switch, the agent and the event log.
+
+## Rings in `zone-loss`
+
+An agent scanned all its traces to refill one ring, and an offloading stand-in scanned its rings for each query. With a queue for each ring and an index, those fell from about 5% each
+to under 1% of the switches' profile (`perf`, `--scale 0.06`, 5 cores, one run each). The rest is flat. The switches then had 49% of the saturated cores, the collectors 35% and the controllers 12%,
+so `--scale 0.406` is still expected to fill 32.

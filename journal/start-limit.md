@@ -20,6 +20,16 @@ A phase that is expected to take over 10 ms runs in parallel at once, and double
 | Before | 26 | 40.6 s; 59 s | 509 | 11.0 s; 24.8 s |
 | After | 61 | 18.8 s; 28 s | 325 | 11.6 s; 23.3 s |
 
+Batch traces that are still following their path advance before the others, because a late claim costs their answer (`mark_unverified`). Its gain was not measured.
+
+## Admission by the expected wait
+
+In a full `zone-loss` on separate machines, the controllers accepted 150,000 traces for collectors that finished 400 to 1,100 a second. They refused by the age of a queue, which lags a flood by
+the same minute. One collector then kept that age, so all automation was refused while three were idle.
+
+A collector now reports its queue's length divided by its rate of starts. Controllers skip the tags of one that is 5 s behind the best, and refuse light tenants only if the best is at 25 s.
+Moving queued traces was rejected: it needs a commit for each, when the store is busiest. Below the needed capacity, clause 4 thus fails by refusals and not by its wait.
+
 ## What failed
 
 In a model with one unit of work at the end of each trace (`TestFloodKeepsTheCollectorBusyAndItsBacklogShort`), for traces of 2, 8 and 30 s:

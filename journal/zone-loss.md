@@ -43,3 +43,31 @@ the 16 wrong verdicts were printed. Both are untrue reasons at routers, `mark_lo
 The comparison without automation was not run.
 
 At `--scale 0.2`, 64 of the 92 misses are `mark_unverified`. Where such misses were inspected, at a smaller scale, a link lost 2% of a sample of 60.
+
+## Wrong verdicts under overload
+
+A shortened run at `--scale 0.12` on 5 cores had 12 wrong verdicts and 223 unattached records. The history of the run above is lost, so that these were its causes is an inference.
+
+| finding | at fault | cause |
+|---|---|---|
+| `mark_lost` | Product | A late claim left an equal marked packet unlogged, and the mark was taken for stripped |
+| Unattached records | Product | A sender's leaves were released while a claim at its receiver was open |
+| `tracer_unavailable` | Checker | It was true. The checker now accepts it for a node that waited for a CPU longer than it ran |
+| `tracer_unavailable` for a dead first hop | Product | The reason now names the switch |
+| `records_incomplete` (not reproduced) | Checker | An agent that evicts held visits declares its claim incomplete, which the ledger did not record |
+
+## The engineers' slowest 1%
+
+- A switch of the path dies after the reference's sample and before the verdict, and the trace waits 60 s for it. Such traces stay live: a definition that excused them depended on the product's own wait, and was reverted.
+- A standby stops or returns during the sample. Its counters then cleared no mark, although the sender's echoes did; they now count for each mark.
+- A standby stops while a query about fingerprints is open. That wait was charged to the live receiver, so it lasted until the deadline. It now ends after 70 to 90 s in the simulator.
+- An offloaded flow gets one mark for each burst, and takes about 20 s.
+
+Still inconclusive in the simulator: a link that loses every packet while the address returns to its first holder (`mark_unverified`).
+
+| 5 saturated cores, one run each | gates | verdicts a second | automation's wait p99 | engineers' acknowledgement p99 | their wait p99 |
+|---|---|---|---|---|---|
+| Before, `--scale 0.07`, seed 4101 | zero | 68.7 of 70 | | | infinite |
+| After, `--scale 0.06`, shortened, seed 4102 | zero | 76 of 60 | 18.9 s | **1.44 s** | **infinite** (1 miss of 47) |
+
+The second was scored with the reverted definition. [Dormant traces](dormant-traces.md) and [the start limit](start-limit.md) describe its changes.

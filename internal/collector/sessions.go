@@ -188,7 +188,7 @@ func (c *Collector) buildStatusReport() *pb.CollectorReport {
 	queuedCount, queueAge := c.engine.MeasureQueue()
 	return &pb.CollectorReport{Status: &pb.CollectorStatus{
 		Address: c.config.Address, RunningTraceCount: uint64(c.engine.CountRunningTraces()), QueuedTraceCount: uint64(queuedCount), QueueAge: durationpb.New(queueAge),
-		CpuSupply: c.monitor.getSupply(),
+		CpuSupply: c.monitor.getSupply(), ExpectedStartWait: durationpb.New(c.engine.EstimateStartWait()),
 	}}
 }
 

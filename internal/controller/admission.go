@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -17,8 +18,11 @@ const (
 	batchQuotaPercent = 2
 	// An interactive caller with floodPercent of the limit of running traces is refused for a backlog, as a batch caller is.
 	floodPercent = 20
-	// maxQueueAge is the wait for a start from which light tenants are refused too. Later traces would miss their deadlines.
-	maxQueueAge = time.Minute
+	// Light tenants are refused too if a trace would wait for maxStartWait at every collector, or one has waited for maxQueueAge at each.
+	maxStartWait = 25 * time.Second
+	maxQueueAge  = time.Minute
+	// maxTagAttemptCount bounds the tags that a submission skips. It finds the only undelayed collector of 6 in 95% of cases.
+	maxTagAttemptCount = 16
 	// minBacklogCount is the number of queued traces that is no backlog, however few run.
 	minBacklogCount = 64
 
@@ -70,13 +74,26 @@ func (c *Controller) beginSubmission(from submitter) error {
 	if err := c.running.CheckTotal(from.name, c.config.Limits.computeAdmissionLimits(from, false)); err != nil {
 		return c.refuseSubmission(from, err, admissionRetryDelay)
 	}
-	if backlog := c.commits.GetBacklog(); backlog.MaxAge >= maxQueueAge && c.yieldsToBacklog(from) {
-		return c.refuseSubmission(from, fmt.Errorf("traces have been waiting for %s at a collector", backlog.MaxAge.Round(time.Second)), admissionRetryDelay)
+	backlog := c.commits.GetBacklog()
+	if isLate := backlog.MinAge >= maxQueueAge || backlog.MinWait >= maxStartWait && backlog.QueuedCount > minBacklogCount; isLate && c.yieldsToBacklog(from) {
+		wait := max(backlog.MinAge, backlog.MinWait).Round(time.Second)
+		return c.refuseSubmission(from, fmt.Errorf("traces wait for %s or more at every collector", wait), admissionRetryDelay)
 	}
 	if err := c.submissions.acquire(time.Now(), from); err != nil {
 		return c.refuseSubmission(from, err, submissionRetryDelay)
 	}
 	return nil
+}
+
+// reserveTag returns a tag whose owner has no long queue, if it finds one. A tag selects the collector, and unused ones cost nothing.
+func (c *Controller) reserveTag(ctx context.Context) (store.ReservedTag, error) {
+	backlog := c.commits.GetBacklog()
+	for attemptCount := 1; ; attemptCount++ {
+		reserved, err := c.store.ReserveTag(ctx)
+		if err != nil || attemptCount == maxTagAttemptCount || !backlog.HasDelayedOwner(reserved.Tag) {
+			return reserved, err
+		}
+	}
 }
 
 // yieldsToBacklog reports whether the submissions of from are refused while traces wait at the collectors.

@@ -114,7 +114,7 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 		return nil, false, err
 	}
 	defer func() { c.submissions.endWrite(time.Now(), from, time.Since(startTime)) }()
-	reserved, err := c.store.ReserveTag(ctx)
+	reserved, err := c.reserveTag(ctx)
 	if err != nil {
 		return nil, false, err
 	}

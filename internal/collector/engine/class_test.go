@@ -74,3 +74,25 @@ func TestInteractiveTraceIsAdvancedAndSentBeforeAFlood(t *testing.T) {
 		t.Errorf("%d requests were sent in the end, expected over %d", len(agent.statuses), floodCount)
 	}
 }
+
+func TestExpectedStartWaitFollowsTheRateOfStarts(t *testing.T) {
+	w := newTestWorld(t, "host-1")
+	controller := w.connectController()
+	controller.assignBatchTraces(1, 101)
+	w.isOverloaded = true
+	w.runFor(3 * fleetSamplePeriod)
+	if wait := w.EstimateStartWait(); wait != 0 {
+		t.Errorf("wait without a queue = %s, expected 0", wait)
+	}
+	controller.assignBatchTraces(101, 201)
+	if w.runFor(2 * fleetSamplePeriod); w.EstimateStartWait() != maxAgeFactor*2*fleetSamplePeriod {
+		t.Errorf("wait without starts = %s, expected maxAgeFactor times the age", w.EstimateStartWait())
+	}
+	for range ratePeriodCount {
+		w.startQueue.startedCount = 50
+		w.startQueue.measureStartInterval()
+	}
+	if wait := w.EstimateStartWait(); wait != 2*fleetSamplePeriod {
+		t.Errorf("wait for 100 traces at 50 a period = %s, expected two periods", wait)
+	}
+}

@@ -20,6 +20,10 @@ const (
 	minCongestedCount = 2
 	// A trace starts at the latest when its window and startMargin remain until its deadline.
 	startMargin = time.Minute
+	// The rate of starts is that of the latest ratePeriodCount periods. A short pause says little, so the expected wait is at most
+	// maxAgeFactor times the wait so far.
+	ratePeriodCount = 8
+	maxAgeFactor    = 4
 )
 
 // startQueue holds new traces back while the collector or its switches are overloaded.
@@ -33,6 +37,11 @@ type startQueue struct {
 	waitingCount atomic.Int64
 	// firstQueueTime is the queueTime of the trace that starts next.
 	firstQueueTime atomic.Int64
+	// startedCounts has the starts of the latest periods, since the last that left no trace waiting. startedCount is the current one's.
+	startedCounts []int
+	startedCount  int
+	// startInterval is the mean time between those starts.
+	startInterval atomic.Int64
 
 	recentRoundTrips []time.Duration
 	congestedCount   int
@@ -42,6 +51,7 @@ type startQueue struct {
 
 // endPeriod adjusts the limit. roundTrip is the fleet's, or 0 if too few switches have answered.
 func (q *startQueue) endPeriod(roundTrip time.Duration, runningCount int) {
+	q.measureStartInterval()
 	var delay time.Duration
 	if roundTrip > 0 {
 		q.recentRoundTrips = append(q.recentRoundTrips[max(0, len(q.recentRoundTrips)+1-baselinePeriodCount):], roundTrip)
@@ -62,6 +72,25 @@ func (q *startQueue) endPeriod(roundTrip time.Duration, runningCount int) {
 	default:
 		q.limit.raise(runningCount, endedCount)
 	}
+}
+
+func (q *startQueue) measureStartInterval() {
+	q.startedCounts, q.startedCount = append(q.startedCounts[max(0, len(q.startedCounts)+1-ratePeriodCount):], q.startedCount), 0
+	totalCount := 0
+	for _, count := range q.startedCounts {
+		totalCount += count
+	}
+	q.startInterval.Store(int64(fleetSamplePeriod) * int64(len(q.startedCounts)) / int64(max(1, totalCount)))
+	if q.waitingCount.Load() == 0 {
+		q.startedCounts = q.startedCounts[:0]
+	}
+}
+
+// EstimateStartWait returns for how long a new batch trace would wait for its start. It is safe for concurrent use.
+func (e *Engine) EstimateStartWait() time.Duration {
+	q := &e.startQueue
+	age := e.config.Now() - time.Duration(q.firstQueueTime.Load())
+	return min(time.Duration(q.waitingCount.Load()*q.startInterval.Load()), maxAgeFactor*max(0, age))
 }
 
 // MeasureQueue returns the number of traces that wait for their start or for the budget of a switch, and for how long the
@@ -114,6 +143,7 @@ func (e *Engine) startQueuedTrace(trace *assignedTrace) {
 	e.startQueue.remove(trace)
 	if !trace.state.GetDecided() {
 		e.startQueue.enteredCount++
+		e.startQueue.startedCount++
 	}
 	trace.driver = startDriver(e, trace)
 }

@@ -112,12 +112,12 @@ func (s *Service) settleClockLocked() bool {
 func (s *Service) updateCollectorsLocked() {
 	s.collectors = s.membership.ListCollectors()
 	owners := ownership.SelectOwners(s.collectors)
-	s.backlog.Store(new(ownership.SumBacklog(owners)))
 	liveNames, ownerNames := listNames(s.collectors), listNames(owners)
 	if !slices.Equal(liveNames, s.liveNames) || !slices.Equal(ownerNames, s.ownerNames) {
 		s.liveNames, s.ownerNames, s.table = liveNames, ownerNames, ownership.NewTable(ownerNames)
 		s.config.Logger.Info("live collectors changed", "names", liveNames, "owner_names", ownerNames)
 	}
+	s.backlog.Store(new(ownership.SumBacklog(owners, s.table)))
 	for _, session := range s.sessions {
 		if session.subscription != nil && session.updateRankingLocked() {
 			s.noteAllTracesLocked(session)

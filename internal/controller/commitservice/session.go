@@ -162,6 +162,9 @@ func copyStatus(name string, status *pb.CollectorStatus) *pb.CollectorStatus {
 	if age := status.GetQueueAge().AsDuration(); age > 0 {
 		copied.QueueAge = durationpb.New(age)
 	}
+	if wait := status.GetExpectedStartWait().AsDuration(); wait > 0 {
+		copied.ExpectedStartWait = durationpb.New(wait)
+	}
 	return copied
 }
 

@@ -2743,8 +2743,10 @@ type CollectorStatus struct {
 	QueuedTraceCount uint64               `protobuf:"varint,160,opt,name=queued_trace_count,json=queuedTraceCount,proto3" json:"queued_trace_count,omitempty"`
 	QueueAge         *durationpb.Duration `protobuf:"bytes,161,opt,name=queue_age,json=queueAge,proto3" json:"queue_age,omitempty"`
 	CpuSupply        CPUSupply            `protobuf:"varint,162,opt,name=cpu_supply,json=cpuSupply,proto3,enum=hoptrace.v1.CPUSupply" json:"cpu_supply,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For how long a new batch trace would wait for its start, at the recent rate of starts.
+	ExpectedStartWait *durationpb.Duration `protobuf:"bytes,320,opt,name=expected_start_wait,json=expectedStartWait,proto3" json:"expected_start_wait,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CollectorStatus) Reset() {
@@ -2817,6 +2819,13 @@ func (x *CollectorStatus) GetCpuSupply() CPUSupply {
 		return x.CpuSupply
 	}
 	return CPUSupply_cpu_sufficient
+}
+
+func (x *CollectorStatus) GetExpectedStartWait() *durationpb.Duration {
+	if x != nil {
+		return x.ExpectedStartWait
+	}
+	return nil
 }
 
 var File_hoptrace_v1_api_proto protoreflect.FileDescriptor
@@ -3036,7 +3045,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
 	"\treachable\x18\x03 \x01(\bR\treachable\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\bR\x06leader\x12\x18\n" +
-	"\alearner\x18\x05 \x01(\bR\alearner\"\x8f\x02\n" +
+	"\alearner\x18\x05 \x01(\bR\alearner\"\xdb\x02\n" +
 	"\x0fCollectorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12.\n" +
@@ -3044,7 +3053,8 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\x12queued_trace_count\x18\xa0\x01 \x01(\x04R\x10queuedTraceCount\x127\n" +
 	"\tqueue_age\x18\xa1\x01 \x01(\v2\x19.google.protobuf.DurationR\bqueueAge\x126\n" +
 	"\n" +
-	"cpu_supply\x18\xa2\x01 \x01(\x0e2\x16.hoptrace.v1.CPUSupplyR\tcpuSupply*O\n" +
+	"cpu_supply\x18\xa2\x01 \x01(\x0e2\x16.hoptrace.v1.CPUSupplyR\tcpuSupply\x12J\n" +
+	"\x13expected_start_wait\x18\xc0\x02 \x01(\v2\x19.google.protobuf.DurationR\x11expectedStartWait*O\n" +
 	"\n" +
 	"Directions\x12\x1a\n" +
 	"\x16directions_unspecified\x10\x00\x12\x13\n" +
@@ -3218,33 +3228,34 @@ var file_hoptrace_v1_api_proto_depIdxs = []int32{
 	33, // 53: hoptrace.v1.ArchiveStatus.nodes:type_name -> hoptrace.v1.ArchiveNodeStatus
 	37, // 54: hoptrace.v1.CollectorStatus.queue_age:type_name -> google.protobuf.Duration
 	4,  // 55: hoptrace.v1.CollectorStatus.cpu_supply:type_name -> hoptrace.v1.CPUSupply
-	10, // 56: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
-	12, // 57: hoptrace.v1.TraceService.CreateTraces:input_type -> hoptrace.v1.CreateTracesRequest
-	18, // 58: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
-	20, // 59: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
-	22, // 60: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
-	16, // 61: hoptrace.v1.TraceService.WatchVerdicts:input_type -> hoptrace.v1.WatchVerdictsRequest
-	24, // 62: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
-	26, // 63: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
-	30, // 64: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
-	49, // 65: hoptrace.v1.TraceService.CheckSwitches:input_type -> hoptrace.v1.CheckSwitchesRequest
-	50, // 66: hoptrace.v1.TraceService.ListDrops:input_type -> hoptrace.v1.ListDropsRequest
-	11, // 67: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
-	13, // 68: hoptrace.v1.TraceService.CreateTraces:output_type -> hoptrace.v1.CreateTracesResponse
-	19, // 69: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
-	21, // 70: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
-	23, // 71: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
-	17, // 72: hoptrace.v1.TraceService.WatchVerdicts:output_type -> hoptrace.v1.WatchVerdictsResponse
-	25, // 73: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
-	27, // 74: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
-	31, // 75: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
-	51, // 76: hoptrace.v1.TraceService.CheckSwitches:output_type -> hoptrace.v1.CheckSwitchesResponse
-	52, // 77: hoptrace.v1.TraceService.ListDrops:output_type -> hoptrace.v1.ListDropsResponse
-	67, // [67:78] is the sub-list for method output_type
-	56, // [56:67] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	37, // 56: hoptrace.v1.CollectorStatus.expected_start_wait:type_name -> google.protobuf.Duration
+	10, // 57: hoptrace.v1.TraceService.CreateTrace:input_type -> hoptrace.v1.CreateTraceRequest
+	12, // 58: hoptrace.v1.TraceService.CreateTraces:input_type -> hoptrace.v1.CreateTracesRequest
+	18, // 59: hoptrace.v1.TraceService.GetTrace:input_type -> hoptrace.v1.GetTraceRequest
+	20, // 60: hoptrace.v1.TraceService.ListTraces:input_type -> hoptrace.v1.ListTracesRequest
+	22, // 61: hoptrace.v1.TraceService.WatchTrace:input_type -> hoptrace.v1.WatchTraceRequest
+	16, // 62: hoptrace.v1.TraceService.WatchVerdicts:input_type -> hoptrace.v1.WatchVerdictsRequest
+	24, // 63: hoptrace.v1.TraceService.CancelTrace:input_type -> hoptrace.v1.CancelTraceRequest
+	26, // 64: hoptrace.v1.TraceService.ListIncidents:input_type -> hoptrace.v1.ListIncidentsRequest
+	30, // 65: hoptrace.v1.TraceService.GetStatus:input_type -> hoptrace.v1.GetStatusRequest
+	49, // 66: hoptrace.v1.TraceService.CheckSwitches:input_type -> hoptrace.v1.CheckSwitchesRequest
+	50, // 67: hoptrace.v1.TraceService.ListDrops:input_type -> hoptrace.v1.ListDropsRequest
+	11, // 68: hoptrace.v1.TraceService.CreateTrace:output_type -> hoptrace.v1.CreateTraceResponse
+	13, // 69: hoptrace.v1.TraceService.CreateTraces:output_type -> hoptrace.v1.CreateTracesResponse
+	19, // 70: hoptrace.v1.TraceService.GetTrace:output_type -> hoptrace.v1.GetTraceResponse
+	21, // 71: hoptrace.v1.TraceService.ListTraces:output_type -> hoptrace.v1.ListTracesResponse
+	23, // 72: hoptrace.v1.TraceService.WatchTrace:output_type -> hoptrace.v1.WatchTraceResponse
+	17, // 73: hoptrace.v1.TraceService.WatchVerdicts:output_type -> hoptrace.v1.WatchVerdictsResponse
+	25, // 74: hoptrace.v1.TraceService.CancelTrace:output_type -> hoptrace.v1.CancelTraceResponse
+	27, // 75: hoptrace.v1.TraceService.ListIncidents:output_type -> hoptrace.v1.ListIncidentsResponse
+	31, // 76: hoptrace.v1.TraceService.GetStatus:output_type -> hoptrace.v1.GetStatusResponse
+	51, // 77: hoptrace.v1.TraceService.CheckSwitches:output_type -> hoptrace.v1.CheckSwitchesResponse
+	52, // 78: hoptrace.v1.TraceService.ListDrops:output_type -> hoptrace.v1.ListDropsResponse
+	68, // [68:79] is the sub-list for method output_type
+	57, // [57:68] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_api_proto_init() }
