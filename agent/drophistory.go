@@ -103,6 +103,9 @@ type dropHistory struct {
 	portChanges      []portChange
 	portChangesSince time.Duration
 	unwatchedSpans   []timeSpan
+	// userSpaceDropsSince is valid if hasUserSpaceDrops is set.
+	hasUserSpaceDrops   bool
+	userSpaceDropsSince time.Duration
 }
 
 var portNameSeed = maphash.MakeSeed()
@@ -248,6 +251,17 @@ func (a *Agent) DeclareUncountedDrops(startTime time.Duration) {
 	}
 	if h.unwatchedSpans = append(h.unwatchedSpans, timeSpan{startTime, a.now()}); len(h.unwatchedSpans) > maxDropEventCount {
 		h.unwatchedSpans[1].start, h.unwatchedSpans = min(h.unwatchedSpans[0].start, h.unwatchedSpans[1].start), h.unwatchedSpans[1:]
+	}
+}
+
+// DeclareUserSpaceDrops states that from startTime on, on Config.Clock, the switch can also drop packets in user space without a
+// call of CountDrops. Every later count is reported as partial. Only the first call has an effect.
+func (a *Agent) DeclareUserSpaceDrops(startTime time.Duration) {
+	h := &a.drops
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !h.hasUserSpaceDrops {
+		h.hasUserSpaceDrops, h.userSpaceDropsSince = true, startTime
 	}
 }
 

@@ -115,6 +115,19 @@ func TestDropHistoryOmitsEarlierAttachmentsOfAPort(t *testing.T) {
 	f.assertReport(t, limited, "4 minutes from 0", "vm-1/eth0> shared [3] [16]", "gap_port_absent 0 180")
 }
 
+func TestDropHistoryOmitsTheMinutesOfAnEarlierTenant(t *testing.T) {
+	f := newDropFixture(t)
+	for _, seconds := range []int{20, 65, 90, 150} {
+		f.denyAt(seconds, presentPort, "", "shared", 1)
+	}
+	query := &pb.DropQuery{StartAge: int64(150 * time.Second), Port: presentPort, TenantAge: new(int64(80 * time.Second))}
+	f.assertReport(t, query, "3 minutes from 0", "vm-1/eth0> shared [2] [1]", "gap_before_tenant 0 120")
+	query.TenantAge = new(int64(math.MinInt64))
+	f.assertReport(t, query, "3 minutes from 0", "gap_before_tenant 0 150")
+	query.TenantAge = new(int64(math.MaxInt64))
+	f.assertReport(t, query, "3 minutes from 0", "vm-1/eth0> shared [0 1 2] [1 2 1]")
+}
+
 // fillDropHistory counts one packet for each of 600 causes in each minute of more than a day. The causes change every hour.
 func fillDropHistory(f dropFixture) {
 	const minuteCount, causeCount = 1500, 600

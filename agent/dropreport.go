@@ -45,8 +45,16 @@ func (a *Agent) reportDrops(query *pb.DropQuery) *pb.DropReport {
 	for _, span := range h.unwatchedSpans {
 		r.addGap(span, pb.DropGapCause_gap_not_watched)
 	}
+	if h.hasUserSpaceDrops {
+		r.addGap(timeSpan{max(h.startTime, h.userSpaceDropsSince), r.now}, pb.DropGapCause_gap_user_space_drops)
+	}
 	if r.port != "" {
 		r.addPortGaps(isPortPresent, query.GetOmitsEarlierAttachments())
+	}
+	if query.TenantAge != nil {
+		firstOwnMinute := h.findMinute(r.now-min(max(-48*time.Hour, time.Duration(query.GetTenantAge())), 48*time.Hour)) + 1
+		r.firstShownMinute = max(r.firstShownMinute, firstOwnMinute)
+		r.addGap(timeSpan{h.startTime, h.getMinuteStart(firstOwnMinute)}, pb.DropGapCause_gap_before_tenant)
 	}
 	minutes := append(slices.Clone(h.closedMinutes), h.readOpenMinute())
 	h.mutex.RUnlock()

@@ -1124,6 +1124,8 @@ components:
         - gap_unattributed_drops
         - gap_unreachable
         - gap_unsupported
+        - gap_user_space_drops
+        - gap_before_tenant
       description: DropGapCause says why the counts of a period are unknown, or too low.
     hoptrace.v1.DropHistory:
       type: object

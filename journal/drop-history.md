@@ -11,6 +11,8 @@ A ticket that says "it happened at 03:00" had no answer: only earlier traces wer
 | A drop without a port | Leave it out of a VM's view; show its count; a gap | A gap. The underlay's queue drops a VM's packets after the kernel has forgotten the port, so leaving it out is a false zero, and the count is other tenants' too. |
 | Ports | A table of all; a log of changes | The log, of 4,096 hashes of 16 bytes. A forgotten change counts as a detachment. |
 | A reused port | Compare networks; show only the latest attachment | The latter, from the minute after the detachment. The inventory has no network numbers and no times, and one network can have several tenants. A tenant loses the history of a VM that was restarted; an operator keeps it. |
+| A NIC that changes its tenant only in the inventory | A log of transfers in the inventory's head; a time in each entry | The time. Every removed NIC would enter the log, because it can return with another tenant, and each update rewrites the head. The time is a first value of the entry's field 1, which the real one replaces: an unknown field would have reached exports and failed the `expected_nics` of 0.3.0. An import carries it over in the scan that compares the entries, and drops it after two days. A write by a controller of 0.3.0 leaves no time. |
+| Drops in user space | Count the upcalls; read the ACLs' logs; a gap | A gap from the moment that the host has Open vSwitch. An upcall is mostly no drop, and the logs are metered. The first version only mentioned this in the manual, and printed "No drop was counted" for a flow that an ACL rejected. |
 | The rule on Linux | Trace each packet in nftables; simulate an example on OVN; none | None. The first costs every packet, and the second would give one packet's rule to all with its key. Each series has an example flow, and its trace names the rule. |
 | Emptying the kernel's table | Delete idle keys; a generation in the key | The generation, with a grace period before the deletion, so that no increment is lost. An idle table costs three system calls a second. |
 

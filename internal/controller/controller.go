@@ -103,6 +103,7 @@ func New(config Config) (*Controller, error) {
 		ListMemberNames: config.ListMemberNames, Credentials: config.Credentials, GetWallTime: config.GetWallTime, Logger: config.Logger, Registerer: config.Registerer,
 		SwitchMarkBudget: float64(config.Limits.MaxSwitchMarksPerSecond),
 	})
+	config.Store.SetClusterClock(c.commits.EstimateTime)
 	c.metrics = newMetrics(c)
 	return c, nil
 }

@@ -22,6 +22,8 @@ import (
 const (
 	defaultDropPeriod = time.Hour
 	dropRetention     = 24 * time.Hour
+	// maxDropCountDelay is how much later than a drop a switch may count it, as the Linux agent does.
+	maxDropCountDelay = 5 * time.Second
 	// maxDropRequestCount bounds the calls of ListDrops that a controller runs at once, and maxDropNICCount the agents that one asks.
 	maxDropRequestCount = 32
 	maxDropNICCount     = 16
@@ -31,6 +33,8 @@ const (
 type dropSource struct {
 	holder *pb.Switch
 	nic    *pb.NIC
+	// tenantTime is that since which nic has belonged to its tenant. It is zero unless the caller is limited to tenants.
+	tenantTime time.Time
 }
 
 // ListDrops reads the drop histories from the agents, through the collectors. It needs the viewer role.
@@ -51,7 +55,7 @@ func (c *Controller) ListDrops(ctx context.Context, request *connect.Request[pb.
 	var reads errgroup.Group
 	for index, source := range sources {
 		reads.Go(func() (err error) {
-			response.Histories[index], err = c.readDropHistory(ctx, request.Msg, source, caller.Tenants != nil)
+			response.Histories[index], err = c.readDropHistory(ctx, request.Msg, source)
 			return err
 		})
 	}
@@ -112,7 +116,13 @@ func (c *Controller) selectDropSources(ctx context.Context, request *pb.ListDrop
 		if err != nil {
 			return nil, nil, err
 		}
-		sources = append(sources, dropSource{holder, nic})
+		source := dropSource{holder: holder, nic: nic}
+		if tenants != nil {
+			if source.tenantTime, err = current.GetTenantTime(ctx, nic); err != nil {
+				return nil, nil, err
+			}
+		}
+		sources = append(sources, source)
 	}
 	return current, sources, nil
 }
@@ -137,7 +147,7 @@ func resolveDropPeriod(request *pb.ListDropsRequest, now time.Time) (since, unti
 }
 
 // readDropHistory exchanges only ages with the agent, and dates them on the cluster's clock.
-func (c *Controller) readDropHistory(ctx context.Context, request *pb.ListDropsRequest, source dropSource, isLimited bool) (*pb.DropHistory, error) {
+func (c *Controller) readDropHistory(ctx context.Context, request *pb.ListDropsRequest, source dropSource) (*pb.DropHistory, error) {
 	now, err := c.commits.GetTime(ctx)
 	if err != nil {
 		return nil, c.convertError(ctx, err)
@@ -155,8 +165,11 @@ func (c *Controller) readDropHistory(ctx context.Context, request *pb.ListDropsR
 		return history, nil
 	}
 	sendTime := time.Now()
-	answers, err := c.describeAgents(ctx, []*pb.Switch{source.holder},
-		&pb.DropQuery{StartAge: int64(now.Sub(since)), EndAge: int64(now.Sub(until)), Port: history.GetPort(), OmitsEarlierAttachments: isLimited})
+	query := &pb.DropQuery{StartAge: int64(now.Sub(since)), EndAge: int64(now.Sub(until)), Port: history.GetPort()}
+	if !source.tenantTime.IsZero() {
+		query.OmitsEarlierAttachments, query.TenantAge = true, new(int64(now.Sub(source.tenantTime)-maxDropCountDelay))
+	}
+	answers, err := c.describeAgents(ctx, []*pb.Switch{source.holder}, query)
 	if err != nil {
 		return nil, err
 	}

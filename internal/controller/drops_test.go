@@ -198,3 +198,71 @@ func TestDropsShowNothingOfAnotherTenant(t *testing.T) {
 		}
 	}
 }
+
+func TestPartialCountsNeverReadAsZero(t *testing.T) {
+	t.Parallel()
+	server, target := startDropServer(t, nil)
+	target.tracer.DeclareUserSpaceDrops(target.Now())
+	target.now.Add(int64(2 * time.Hour))
+	for _, expected := range []string{"The drops from", "At least 1 packet dropped"} {
+		history := server.listDrops(t, &pb.ListDropsRequest{Vm: "vm-1"})[0]
+		if summary := explain.DescribeDrops(history).Summary; !strings.HasPrefix(summary, expected) || !strings.Contains(summary, "The counts are partial") ||
+			len(history.GetGaps()) != 1 || history.GetGaps()[0].GetCause() != pb.DropGapCause_gap_user_space_drops {
+			t.Errorf("{%v} reads %q, expected %q with the cause of its partial counts", history, summary, expected)
+		}
+		target.deny("vm-1/eth0", "", "1", "10.0.1.5", "10.0.2.9")
+	}
+}
+
+func TestDropsBeforeATransferInTheInventoryAreHidden(t *testing.T) {
+	t.Parallel()
+	newNIC := func(networkID, address string) *pb.InventoryEntries {
+		return &pb.InventoryEntries{Nics: []*pb.NIC{{Vm: "vm-1", Name: "eth0", SwitchId: "host-1", NetworkId: networkID, Addresses: []string{address}}}}
+	}
+	newNetwork := func(tenant string) *pb.InventoryEntries {
+		return &pb.InventoryEntries{Networks: []*pb.Network{{Id: "net-1", Tenant: tenant}}}
+	}
+	movedNIC, movedNetwork := strings.Replace(testInventory, "host-1,net-1", "host-1,net-2", 1), strings.Replace(testInventory, "tenant-1", "tenant-2", 1)
+	for name, test := range map[string]struct {
+		updates []*pb.UpdateInventoryRequest
+		imports []string
+		// isKept says that the NIC stays with tenant-1. Otherwise it ends with tenant-2.
+		isKept bool
+	}{
+		"an update of the NIC":     {updates: []*pb.UpdateInventoryRequest{{Put: newNIC("net-2", "10.0.1.5")}, {Put: newNIC("net-2", "10.0.1.6")}}},
+		"an update of the network": {updates: []*pb.UpdateInventoryRequest{{Put: newNetwork("tenant-2")}}, imports: []string{movedNetwork}},
+		"a removal and a put":      {updates: []*pb.UpdateInventoryRequest{{Remove: newNIC("", "")}, {Put: newNIC("net-2", "10.0.1.5")}}},
+		"a removal and an import":  {updates: []*pb.UpdateInventoryRequest{{Remove: newNIC("", "")}}, imports: []string{movedNIC}},
+		"an import of the NIC":     {imports: []string{movedNIC, movedNIC, "kind,id,agent_address,import_source\nswitch,host-9,192.0.2.9:7400,other\n"}},
+		"an import of the network": {imports: []string{movedNetwork}},
+		"no transfer": {
+			updates: []*pb.UpdateInventoryRequest{{Put: newNIC("net-1", "10.0.1.6")}, {Put: newNetwork("tenant-1")}}, imports: []string{testInventory}, isKept: true,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server, target := startDropServer(t, nil)
+			target.now.Add(int64(2 * time.Hour))
+			target.deny("", "vm-1/eth0", "1", "10.0.2.9", "10.0.1.5")
+			for _, update := range test.updates {
+				_, err := server.inventory.UpdateInventory(t.Context(), connect.NewRequest(update))
+				requireNoError(t, err)
+			}
+			for _, file := range test.imports {
+				requireNoError(t, server.importFile(t.Context(), strings.NewReader(file)))
+			}
+			request := &pb.ListDropsRequest{Vm: "vm-1"}
+			if history := server.listDrops(t, request)[0]; len(history.GetSeries()) != 1 || len(history.GetGaps()) > 0 {
+				t.Errorf("a caller without a limit gets {%v}, expected the drop", history)
+			}
+			if test.isKept {
+				if history := server.withCaller("support", "tenant-1").listDrops(t, request)[0]; len(history.GetSeries()) != 1 || len(history.GetGaps()) > 0 {
+					t.Errorf("the only tenant gets {%v}, expected the drop", history)
+				}
+			} else if history := server.withCaller("support", "tenant-2").listDrops(t, request)[0]; len(history.GetSeries()) > 0 ||
+				len(history.GetGaps()) != 1 || history.GetGaps()[0].GetCause() != pb.DropGapCause_gap_before_tenant {
+				t.Errorf("the new tenant gets {%v}, expected only gap_before_tenant", history)
+			}
+		})
+	}
+}

@@ -127,9 +127,13 @@ func (c *Controller) applyImport(ctx context.Context, received *receivedImport) 
 	if err != nil {
 		return nil, err
 	}
-	response, err := describeImport(ctx, current, merge, received.counts)
-	if err != nil || received.isDryRun {
-		return response, err
+	differences, err := current.PrepareImport(ctx, merge.Buckets)
+	if err != nil {
+		return nil, err
+	}
+	response := describeImport(differences, current, merge, received.counts)
+	if received.isDryRun {
+		return response, nil
 	}
 	if response.GetLargeRemoval() != "" && !received.allowsRemoval {
 		return nil, newError(connect.CodeFailedPrecondition,
@@ -159,11 +163,7 @@ func (c *Controller) applyImport(ctx context.Context, received *receivedImport) 
 
 // describeImport compares entries and not only their number, because the file of another cluster may have as many. counts
 // are those of the import alone.
-func describeImport(ctx context.Context, current *store.Inventory, merge *table.Merge, counts table.Counts) (*pb.ImportInventoryResponse, error) {
-	differences, err := current.Compare(ctx, merge.Buckets)
-	if err != nil {
-		return nil, err
-	}
+func describeImport(differences table.Differences, current *store.Inventory, merge *table.Merge, counts table.Counts) *pb.ImportInventoryResponse {
 	var largeRemovals []string
 	describe := func(kind string, difference table.Difference, replacedCount, importedCount int64) *pb.InventoryChange {
 		removedCount := difference.RemovedCount
@@ -186,7 +186,7 @@ func describeImport(ctx context.Context, current *store.Inventory, merge *table.
 		largeRemovals = append(largeRemovals, fmt.Sprintf("entries of other sources that have the names of its own (%d, such as %s)", merge.TakenCount, merge.FirstTaken))
 	}
 	response.LargeRemoval = strings.Join(largeRemovals, ", ")
-	return response, nil
+	return response
 }
 
 // ExportInventory streams one version of the whole inventory. It needs the admin role.

@@ -134,9 +134,14 @@ func (s *Service) GetTime(ctx context.Context) (time.Time, error) {
 	case <-ctx.Done():
 		return time.Time{}, kv.WrapContextError(ctx)
 	}
+	return s.EstimateTime(), nil
+}
+
+// EstimateTime is GetTime without its wait.
+func (s *Service) EstimateTime() time.Time {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.getTimeLocked(), nil
+	return s.getTimeLocked()
 }
 
 func (s *Service) getTimeLocked() time.Time {

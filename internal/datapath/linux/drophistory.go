@@ -31,8 +31,10 @@ type dropCollector struct {
 
 // hidesSwitchDrops reports whether the host has Open vSwitch on a kernel that frees its drops like sent packets.
 func (d *datapath) hidesSwitchDrops() bool {
-	return !d.hooks.HasSwitchDropReasons() && (d.config.usesOVN || hasKernelDatapath())
+	return !d.hooks.HasSwitchDropReasons() && d.hasOpenVSwitch()
 }
+
+func (d *datapath) hasOpenVSwitch() bool { return d.config.usesOVN || hasKernelDatapath() }
 
 // startDropHistory sets the fields of config for the drop history, unless the kernel cannot give one.
 func (d *datapath) startDropHistory(ctx context.Context, config *agent.Config) error {
@@ -88,6 +90,9 @@ func (d *datapath) collectDrops(ctx context.Context, tracer *agent.Agent) {
 	c.warning.report(ctx, d.logger, "the drop history has a gap", err)
 	if err != nil || d.hidesSwitchDrops() || ((hasDrops || unclassifiedCount > 0) && d.clock.Now()-c.time > maxDropDelay) {
 		tracer.DeclareUncountedDrops(c.time)
+	}
+	if d.hasOpenVSwitch() {
+		tracer.DeclareUserSpaceDrops(c.time)
 	}
 	if view != c.view {
 		tracer.NotePortChanges(false, c.view.listPortsNotIn(view)...)

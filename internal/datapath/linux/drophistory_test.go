@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -149,6 +150,25 @@ func TestDropHistoryFollowsAPortToAnotherNetwork(t *testing.T) {
 	waitUntil(t, "the port's new network hides its drops", func() bool { return len(c.queryDrops(limited).GetSeries()) == 0 })
 	if laterCounts, _ := c.countDrops(); !maps.Equal(laterCounts, counts) {
 		t.Errorf("the switch has the counts %v, expected still %v", laterCounts, counts)
+	}
+}
+
+func TestDropHistoryIsPartialBesideOpenVSwitch(t *testing.T) {
+	t.Parallel()
+	host := startPair(t)[0]
+	host.startAgent(t)
+	c := connectCollector(t, host.Dial)
+	isPartial := func() bool {
+		return slices.ContainsFunc(c.queryDrops(&pb.DropQuery{}).GetGaps(), func(gap *pb.AgedDropGap) bool {
+			return gap.GetCause() == pb.DropGapCause_gap_user_space_drops && gap.GetEndAge() == 0
+		})
+	}
+	if isPartial() {
+		t.Error("the counts of a host without Open vSwitch are partial")
+	}
+	// The agent knows the kernel datapath by the name of its interface.
+	if runShell(t, host, "ip link add ovs-system type bridge"); !isPartial() {
+		t.Error("the counts of a host with Open vSwitch are not partial")
 	}
 }
 

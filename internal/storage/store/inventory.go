@@ -94,6 +94,25 @@ func (s *Store) openInventory(ctx context.Context, head *inventoryHead) (*Invent
 	}, nil
 }
 
+// SetClusterClock makes getTime, in place of the local clock, date the changes of owners in the inventory.
+func (s *Store) SetClusterClock(getTime func() time.Time) { s.clusterClock.Store(&getTime) }
+
+func (s *Store) getClusterTime() time.Time {
+	if getTime := s.clusterClock.Load(); getTime != nil {
+		return (*getTime)()
+	}
+	return time.Now()
+}
+
+// PrepareImport is table.View.PrepareReplacement at the current time.
+func (i *Inventory) PrepareImport(ctx context.Context, imported *table.Buckets) (table.Differences, error) {
+	var now time.Time
+	if i.headModRevision != 0 {
+		now = i.source.store.getClusterTime()
+	}
+	return i.PrepareReplacement(ctx, imported, now)
+}
+
 // Version returns the version of i.
 func (i *Inventory) Version() InventoryVersion { return i.source.version }
 

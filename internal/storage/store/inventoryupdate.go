@@ -236,7 +236,7 @@ func (w *sharedUpdate) addUpdate(ctx context.Context, update *inventoryUpdate) (
 	var change table.Change
 	err := w.base.CheckNICs(ctx, update.request.GetExpectedNics())
 	if err == nil {
-		change, err = w.base.PrepareUpdate(ctx, update.request.GetPut(), update.request.GetRemove())
+		change, err = w.base.PrepareUpdate(ctx, update.request.GetPut(), update.request.GetRemove(), w.base.source.store.getClusterTime())
 	}
 	if err == nil && !w.addChange(change) {
 		return false

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
@@ -152,7 +153,7 @@ func TestConcurrentUpdatesShareAWriteAndFailIndependently(t *testing.T) {
 func writeAsEarlierRelease(t *testing.T, s *store.Store, entry *pb.Switch) {
 	current, err := s.ReadInventory(t.Context())
 	requireNoError(t, err)
-	change, err := current.PrepareUpdate(t.Context(), &pb.InventoryEntries{Switches: []*pb.Switch{entry}}, nil)
+	change, err := current.PrepareUpdate(t.Context(), &pb.InventoryEntries{Switches: []*pb.Switch{entry}}, nil, time.Now())
 	requireNoError(t, err)
 	head := &pb.StoredInventory{}
 	response, err := s.Read(t.Context(), clientv3.OpGet(layout.InventoryKey))

@@ -107,7 +107,7 @@ func (s *Store) replayUpdates(ctx context.Context, r *updateReplay, head *pb.Sto
 	if r.staged == nil {
 		r.staged = table.NewView(stagedSource{&bucketSource{store: s, generation: head.GetGeneration(), revision: current.source.revision}})
 	}
-	change, err := r.merge.ReplayUpdates(ctx, r.staged, r.replayed.View, current.View, changedIDs)
+	change, err := r.merge.ReplayUpdates(ctx, r.staged, r.replayed.View, current.View, changedIDs, s.getClusterTime())
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -56,6 +57,7 @@ type Store struct {
 	// honouredPauseID belongs to runInventoryWrites.
 	honouredPauseID      string
 	omitsSwitchAddresses atomic.Bool
+	clusterClock         atomic.Pointer[func() time.Time]
 	// recentHead is valid until inventoryChangeCount grows, as it does with each change that s makes or sees.
 	recentHead           atomic.Pointer[inventoryHead]
 	inventoryChangeCount atomic.Int64

@@ -14,6 +14,9 @@ import (
 // DropsCaveat ends each display of drop histories.
 const DropsCaveat = "These are counts, not verdicts: they cover only what this switch noticed, and no link or other switch of a path."
 
+const userSpaceCaveat = " The counts are partial: Open vSwitch and OVN also drop packets in user space, such as a flow's first and those of ACLs" +
+	" that log or reject, and the agent cannot count them. A trace finds them."
+
 // maxDropPeriodCount bounds the periods with drops that are listed, and likewise the gaps.
 const maxDropPeriodCount = 10
 
@@ -23,6 +26,8 @@ var dropGapTexts = map[pb.DropGapCause]string{
 	pb.DropGapCause_gap_unattributed_drops: "the switch also dropped packets whose port it does not know",
 	pb.DropGapCause_gap_unreachable:        "the agent does not answer",
 	pb.DropGapCause_gap_unsupported:        "the agent keeps no drop history",
+	pb.DropGapCause_gap_user_space_drops:   "drops in user space are not counted",
+	pb.DropGapCause_gap_before_tenant:      "the NIC may have been another tenant's",
 }
 
 // Drops is the wording of a pb.DropHistory.
@@ -69,9 +74,14 @@ func DescribeDrops(history *pb.DropHistory) *Drops {
 		d.Causes, packetCount = append(d.Causes, cause), packetCount+cause.PacketCount
 	}
 	slices.SortStableFunc(d.Causes, func(left, right DropCause) int { return cmp.Compare(right.PacketCount, left.PacketCount) })
-	unknownUntil := d.Start
+	unknownUntil, caveat, hasOtherGaps := d.Start, "", false
 	for _, gap := range history.GetGaps() {
 		text := "unknown: " + cmp.Or(dropGapTexts[gap.GetCause()], gap.GetCause().String())
+		if gap.GetCause() == pb.DropGapCause_gap_user_space_drops {
+			text, caveat = "partial: "+dropGapTexts[gap.GetCause()], userSpaceCaveat
+		} else {
+			hasOtherGaps = true
+		}
 		period := DropPeriod{Start: gap.GetStartTime().AsTime(), End: gap.GetEndTime().AsTime(), Text: text}
 		if last := len(d.Gaps) - 1; last >= 0 && d.Gaps[last].Text == text && d.Gaps[last].End.Equal(period.Start) {
 			d.Gaps[last].End = period.End
@@ -85,7 +95,9 @@ func DescribeDrops(history *pb.DropHistory) *Drops {
 	period := fmt.Sprintf("from %s to %s", FormatTime(d.Start), FormatTime(d.End))
 	switch {
 	case packetCount > 0 && len(d.Gaps) > 0:
-		d.Summary = fmt.Sprintf("At least %s dropped %s. Part of the period is unknown.", FormatCount(packetCount, "packet"), period)
+		if d.Summary = fmt.Sprintf("At least %s dropped %s.", FormatCount(packetCount, "packet"), period); hasOtherGaps {
+			d.Summary += " Part of the period is unknown."
+		}
 	case packetCount > 0:
 		d.Summary = fmt.Sprintf("%s dropped %s.", FormatCount(packetCount, "packet"), period)
 	case !unknownUntil.Before(d.End):
@@ -95,6 +107,7 @@ func DescribeDrops(history *pb.DropHistory) *Drops {
 	default:
 		d.Summary = fmt.Sprintf("No drop was counted %s.", period)
 	}
+	d.Summary += caveat
 	d.selectPeriods()
 	return d
 }

@@ -37,6 +37,10 @@ const (
 	DropGapCause_gap_unreachable DropGapCause = 4
 	// The agent keeps no drop history.
 	DropGapCause_gap_unsupported DropGapCause = 5
+	// The switch also drops packets in user space, where the agent cannot count them. The counts are a lower bound.
+	DropGapCause_gap_user_space_drops DropGapCause = 6
+	// The caller is limited to tenants, and the inventory did not yet give the NIC to its tenant.
+	DropGapCause_gap_before_tenant DropGapCause = 7
 )
 
 // Enum value maps for DropGapCause.
@@ -48,6 +52,8 @@ var (
 		3: "gap_unattributed_drops",
 		4: "gap_unreachable",
 		5: "gap_unsupported",
+		6: "gap_user_space_drops",
+		7: "gap_before_tenant",
 	}
 	DropGapCause_value = map[string]int32{
 		"drop_gap_cause_unspecified": 0,
@@ -56,6 +62,8 @@ var (
 		"gap_unattributed_drops":     3,
 		"gap_unreachable":            4,
 		"gap_unsupported":            5,
+		"gap_user_space_drops":       6,
+		"gap_before_tenant":          7,
 	}
 )
 
@@ -195,8 +203,10 @@ type DropQuery struct {
 	Port string `protobuf:"bytes,3,opt,name=port,proto3" json:"port,omitempty"`
 	// Omits all that may belong to an earlier port of that name, and everything if the port is absent.
 	OmitsEarlierAttachments bool `protobuf:"varint,4,opt,name=omits_earlier_attachments,json=omitsEarlierAttachments,proto3" json:"omits_earlier_attachments,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Omits every minute that begins before this age, which may be negative, because the port may then have been another tenant's.
+	TenantAge     *int64 `protobuf:"varint,380,opt,name=tenant_age,json=tenantAge,proto3,oneof" json:"tenant_age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DropQuery) Reset() {
@@ -255,6 +265,13 @@ func (x *DropQuery) GetOmitsEarlierAttachments() bool {
 		return x.OmitsEarlierAttachments
 	}
 	return false
+}
+
+func (x *DropQuery) GetTenantAge() int64 {
+	if x != nil && x.TenantAge != nil {
+		return *x.TenantAge
+	}
+	return 0
 }
 
 type DropReport struct {
@@ -676,12 +693,15 @@ const file_hoptrace_v1_drops_proto_rawDesc = "" +
 	"isOverflow\x124\n" +
 	"\fexample_flow\x18\x05 \x01(\v2\x11.hoptrace.v1.FlowR\vexampleFlow\x12%\n" +
 	"\x0eminute_indexes\x18\x06 \x03(\rR\rminuteIndexes\x12#\n" +
-	"\rpacket_counts\x18\a \x03(\x04R\fpacketCounts\"\x91\x01\n" +
+	"\rpacket_counts\x18\a \x03(\x04R\fpacketCounts\"\xc5\x01\n" +
 	"\tDropQuery\x12\x1b\n" +
 	"\tstart_age\x18\x01 \x01(\x03R\bstartAge\x12\x17\n" +
 	"\aend_age\x18\x02 \x01(\x03R\x06endAge\x12\x12\n" +
 	"\x04port\x18\x03 \x01(\tR\x04port\x12:\n" +
-	"\x19omits_earlier_attachments\x18\x04 \x01(\bR\x17omitsEarlierAttachments\"\xab\x01\n" +
+	"\x19omits_earlier_attachments\x18\x04 \x01(\bR\x17omitsEarlierAttachments\x12#\n" +
+	"\n" +
+	"tenant_age\x18\xfc\x02 \x01(\x03H\x00R\ttenantAge\x88\x01\x01B\r\n" +
+	"\v_tenant_age\"\xab\x01\n" +
 	"\n" +
 	"DropReport\x12\x1b\n" +
 	"\tstart_age\x18\x01 \x01(\x03R\bstartAge\x12!\n" +
@@ -712,14 +732,16 @@ const file_hoptrace_v1_drops_proto_rawDesc = "" +
 	"\n" +
 	"start_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
 	"\bend_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\x12/\n" +
-	"\x05cause\x18\x03 \x01(\x0e2\x19.hoptrace.v1.DropGapCauseR\x05cause*\x9e\x01\n" +
+	"\x05cause\x18\x03 \x01(\x0e2\x19.hoptrace.v1.DropGapCauseR\x05cause*\xcf\x01\n" +
 	"\fDropGapCause\x12\x1e\n" +
 	"\x1adrop_gap_cause_unspecified\x10\x00\x12\x13\n" +
 	"\x0fgap_not_watched\x10\x01\x12\x13\n" +
 	"\x0fgap_port_absent\x10\x02\x12\x1a\n" +
 	"\x16gap_unattributed_drops\x10\x03\x12\x13\n" +
 	"\x0fgap_unreachable\x10\x04\x12\x13\n" +
-	"\x0fgap_unsupported\x10\x05B=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"\x0fgap_unsupported\x10\x05\x12\x18\n" +
+	"\x14gap_user_space_drops\x10\x06\x12\x15\n" +
+	"\x11gap_before_tenant\x10\aB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_drops_proto_rawDescOnce sync.Once
@@ -778,6 +800,7 @@ func file_hoptrace_v1_drops_proto_init() {
 		return
 	}
 	file_hoptrace_v1_record_proto_init()
+	file_hoptrace_v1_drops_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

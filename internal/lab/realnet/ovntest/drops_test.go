@@ -33,6 +33,9 @@ func (c *cloud) checkDropHistory() {
 			}
 			continue
 		}
+		if !slices.ContainsFunc(history.GetGaps(), func(gap *pb.DropGap) bool { return gap.GetCause() == pb.DropGapCause_gap_user_space_drops }) {
+			c.Errorf("the drops of %s are not reported as partial", switchID)
+		}
 		for _, ports := range expectedPorts {
 			if !slices.ContainsFunc(history.GetSeries(), func(series *pb.DropSeries) bool { return series.GetFromPort()+">"+series.GetToPort() == ports }) {
 				c.Errorf("the drops of %s have no series %s", switchID, ports)

@@ -16,6 +16,8 @@ type Buckets struct {
 	bufferedBytes    int
 	sizes            [BucketCount]int
 	totalBytes       int
+	// ownerTimes is nil, or has a result of listOwnerTimes for each bucket.
+	ownerTimes [][]uint32
 
 	file *os.File // Nil before the first run.
 	// runOffsets has, for each run, the offset in file of each bucket's part, and then the end of the run.
@@ -61,6 +63,15 @@ func (b *Buckets) writeRun() error {
 
 // Read returns one bucket, which the caller must not modify. It is safe for concurrent use.
 func (b *Buckets) Read(id BucketID) ([]byte, error) {
+	bucket, err := b.readEntries(id)
+	if b.ownerTimes != nil {
+		bucket = addOwnerTimes(bucket, b.ownerTimes[id])
+	}
+	return bucket, err
+}
+
+// readEntries is Read without the owner times.
+func (b *Buckets) readEntries(id BucketID) ([]byte, error) {
 	if b.file == nil {
 		return b.buffered[id], nil
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -51,6 +52,9 @@ func (v *View) ApplyChange(change Change) { maps.Copy(v.buckets, change.Buckets)
 // editor has a View of its own, so that a refused update leaves no trace in that of its caller.
 type editor struct {
 	*View
+	// base is the inventory before the update, which is made at now.
+	base   *View
+	now    time.Time
 	change Change
 	// addressEdits is the net change of addressTable. A NIC that is replaced keeps most of its records.
 	addressEdits map[addressRecord]addressEdit
@@ -84,9 +88,9 @@ func (s viewSource) ReadBuckets(ctx context.Context, ids ...BucketID) (buckets [
 	return buckets, nil
 }
 
-// PrepareUpdate returns the change that removes and then puts entries in v. Removing an absent entry does nothing.
+// PrepareUpdate returns the change that removes and then puts entries in v, at now. Removing an absent entry does nothing.
 // It returns an EntryError if an entry is not valid or refers to a switch or network that does not exist.
-func (v *View) PrepareUpdate(ctx context.Context, put, remove *pb.InventoryEntries) (Change, error) {
+func (v *View) PrepareUpdate(ctx context.Context, put, remove *pb.InventoryEntries, now time.Time) (Change, error) {
 	if count := countEntries(put) + countEntries(remove); count == 0 || count > MaxUpdateEntryCount {
 		return Change{}, EntryError{fmt.Errorf("put and remove have %d entries, expected 1 to %d", count, MaxUpdateEntryCount)}
 	}
@@ -100,13 +104,13 @@ func (v *View) PrepareUpdate(ctx context.Context, put, remove *pb.InventoryEntri
 	if err := cmp.Or(v.resolveSources(ctx, proto.CloneOf(remove)), v.resolveSources(ctx, put)); err != nil {
 		return Change{}, err
 	}
-	return v.newEditor().editEntries(ctx, put, remove)
+	return v.newEditor(now).editEntries(ctx, put, remove)
 }
 
-func (v *View) newEditor() *editor {
+func (v *View) newEditor(now time.Time) *editor {
 	own := NewView(viewSource{v.source, v})
 	own.omitsSwitchScope = v.omitsSwitchScope
-	return &editor{View: own, change: Change{Buckets: map[BucketID][]byte{}}, addressEdits: map[addressRecord]addressEdit{}}
+	return &editor{View: own, base: v, now: now, change: Change{Buckets: map[BucketID][]byte{}}, addressEdits: map[addressRecord]addressEdit{}}
 }
 
 func (e *editor) editEntries(ctx context.Context, put, remove *pb.InventoryEntries) (Change, error) {
@@ -280,7 +284,11 @@ func (e *editor) addMessage(ctx context.Context, table hashTable, key string, me
 	if err != nil {
 		return EntryError{fmt.Errorf("encode entry %q: %w", key, err)}
 	}
-	return e.addRecord(ctx, table.locateKey(key), key, key, value)
+	previous, err := e.base.findValue(ctx, table, table.getEntryKey([]byte(key), value))
+	if err != nil {
+		return err
+	}
+	return e.addRecord(ctx, table.locateKey(key), key, key, joinOwnerTime(table.computeOwnerTime(previous, value, e.now), value))
 }
 
 func (e *editor) addRecord(ctx context.Context, id BucketID, entryName, key string, value []byte) error {

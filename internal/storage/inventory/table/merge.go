@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -73,7 +74,7 @@ func indexRecords(table hashTable, bucket []byte) map[entryKey][]byte {
 }
 
 func (m *Merge) indexImported(table hashTable, id BucketID) (map[entryKey][]byte, error) {
-	bucket, err := m.imported.Read(id)
+	bucket, err := m.imported.readEntries(id)
 	return indexRecords(table, bucket), err
 }
 
@@ -129,7 +130,7 @@ func (m *Merge) startBuilder() error {
 	m.builder = NewBuilder()
 	m.builder.counts = Counts{SwitchCount: m.Counts.SwitchCount, NetworkCount: m.Counts.NetworkCount, NICCount: m.Counts.NICCount}
 	for id := range BucketID(BucketCount) {
-		bucket, err := m.imported.Read(id)
+		bucket, err := m.imported.readEntries(id)
 		if err != nil {
 			return err
 		}
@@ -144,7 +145,7 @@ func (m *Merge) startBuilder() error {
 
 // ReplayUpdates applies to merged, which has the result of m for the inventory earlier, the updates of kept entries that
 // lead from earlier to later. changedIDs includes every bucket in which those two differ.
-func (m *Merge) ReplayUpdates(ctx context.Context, merged, earlier, later *View, changedIDs []BucketID) (Change, error) {
+func (m *Merge) ReplayUpdates(ctx context.Context, merged, earlier, later *View, changedIDs []BucketID, now time.Time) (Change, error) {
 	put, remove := &pb.InventoryEntries{}, &pb.InventoryEntries{}
 	for _, id := range changedIDs {
 		for _, table := range entryTables {
@@ -161,7 +162,7 @@ func (m *Merge) ReplayUpdates(ctx context.Context, merged, earlier, later *View,
 			}
 		}
 	}
-	e := merged.newEditor()
+	e := merged.newEditor(now)
 	e.allowsMissingReferences = true
 	change, err := e.editEntries(ctx, put, remove)
 	merged.ApplyChange(change)

@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -49,32 +50,45 @@ type Difference struct{ RemovedCount, ChangedCount int64 }
 // Differences is the effect of an import on the current entries.
 type Differences struct{ Switches, Networks, NICs Difference }
 
-// Compare returns what would become of the entries of v if imported replaced them.
-func (v *View) Compare(ctx context.Context, imported *Buckets) (differences Differences, err error) {
-	if differences.Switches, err = v.compareTable(ctx, switchTable, imported); err != nil {
+// PrepareReplacement returns what would become of the entries of v if imported replaced them at now, and gives imported its
+// owner times. now is zero for the first import.
+func (v *View) PrepareReplacement(ctx context.Context, imported *Buckets, now time.Time) (differences Differences, err error) {
+	imported.ownerTimes = make([][]uint32, BucketCount)
+	if differences.Switches, err = v.compareTable(ctx, switchTable, imported, now); err != nil {
 		return differences, err
 	}
-	if differences.Networks, err = v.compareTable(ctx, networkTable, imported); err != nil {
+	if differences.Networks, err = v.compareTable(ctx, networkTable, imported, now); err != nil {
 		return differences, err
 	}
-	differences.NICs, err = v.compareTable(ctx, vmTable, imported)
+	differences.NICs, err = v.compareTable(ctx, vmTable, imported, now)
 	return differences, err
 }
 
-func (v *View) compareTable(ctx context.Context, table hashTable, imported *Buckets) (Difference, error) {
+func (v *View) compareTable(ctx context.Context, table hashTable, imported *Buckets, now time.Time) (Difference, error) {
 	var parts [comparisonPartCount]Difference
 	group, ctx := errgroup.WithContext(ctx)
 	partSize := table.bucketCount / comparisonPartCount
 	for index := range parts {
 		firstID := table.firstBucket + BucketID(index)*partSize
+		isCompared := make([]bool, partSize)
+		compareBucket := func(id BucketID, current []byte) error {
+			isCompared[id-firstID] = true
+			replacement, err := imported.readEntries(id)
+			if err == nil && !bytes.Equal(current, replacement) {
+				currentValues := indexRecords(table, current)
+				parts[index].addBucket(table, currentValues, replacement)
+				imported.ownerTimes[id] = table.listOwnerTimes(currentValues, replacement, now)
+			}
+			return err
+		}
 		group.Go(func() error {
-			return v.source.ScanBuckets(ctx, firstID, firstID+partSize, func(id BucketID, current []byte) error {
-				replacement, err := imported.Read(id)
-				if err == nil && !bytes.Equal(current, replacement) {
-					parts[index].addBucket(table, current, replacement)
+			err := v.source.ScanBuckets(ctx, firstID, firstID+partSize, compareBucket)
+			for offset := BucketID(0); offset < partSize && err == nil && !now.IsZero(); offset++ {
+				if !isCompared[offset] { // The scan skips empty buckets.
+					err = compareBucket(firstID+offset, nil)
 				}
-				return err
-			})
+			}
+			return err
 		})
 	}
 	err := group.Wait()
@@ -86,13 +100,14 @@ func (v *View) compareTable(ctx context.Context, table hashTable, imported *Buck
 	return total, err
 }
 
-func (d *Difference) addBucket(table hashTable, current, replacement []byte) {
-	valuesByKey := indexRecords(table, replacement)
-	for key, value := range iterateRecords(current) {
-		if newValue, isKept := valuesByKey[table.getEntryKey(key, value)]; !isKept {
-			d.RemovedCount++
-		} else if !bytes.Equal(value, newValue) {
-			d.ChangedCount++
+func (d *Difference) addBucket(table hashTable, currentValues map[entryKey][]byte, replacement []byte) {
+	d.RemovedCount += int64(len(currentValues))
+	for key, entry := range iterateRecords(replacement) {
+		if value, isKept := currentValues[table.getEntryKey(key, entry)]; isKept {
+			d.RemovedCount--
+			if _, currentEntry := splitOwnerTime(value); !bytes.Equal(currentEntry, entry) {
+				d.ChangedCount++
+			}
 		}
 	}
 }

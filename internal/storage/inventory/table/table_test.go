@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -86,7 +87,7 @@ func TestUpdatesMatchModel(t *testing.T) {
 	buckets, counts := buildBuckets(t, first)
 	for step := range 300 {
 		put, removed := drawNIC(), drawNIC()
-		change, err := newView(buckets).PrepareUpdate(t.Context(), &pb.InventoryEntries{Nics: []*pb.NIC{put}}, &pb.InventoryEntries{Nics: []*pb.NIC{removed}})
+		change, err := newView(buckets).PrepareUpdate(t.Context(), &pb.InventoryEntries{Nics: []*pb.NIC{put}}, &pb.InventoryEntries{Nics: []*pb.NIC{removed}}, time.Time{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -145,7 +146,7 @@ func TestPrepareUpdateRefusesInvalidEntries(t *testing.T) {
 		{&pb.InventoryEntries{Networks: []*pb.Network{{Id: "net-2", Tenant: "tenant-2", GatewayIds: []string{"gateway-1"}}}}, nil, `switch "gateway-1"`},
 		{nil, &pb.InventoryEntries{Nics: []*pb.NIC{{Vm: "vm-1"}}}, "name of a nic is empty"},
 	} {
-		_, err := newView(buckets).PrepareUpdate(t.Context(), test.put, test.remove)
+		_, err := newView(buckets).PrepareUpdate(t.Context(), test.put, test.remove, time.Time{})
 		if _, isEntryError := errors.AsType[EntryError](err); !isEntryError || !strings.Contains(err.Error(), test.expectedText) {
 			t.Errorf("error = %v, expected an EntryError with %q", err, test.expectedText)
 		}
