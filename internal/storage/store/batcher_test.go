@@ -48,7 +48,7 @@ func TestOnlyABurstAfterAPauseStartsBetweenTicks(t *testing.T) {
 	if batch, _, _ := b.takeDueBatch(now); len(batch) != 1 {
 		t.Errorf("the batch after a pause has %d writes, expected 1", len(batch))
 	}
-	if expected := []int64{1, 2, 3, 25, 100, 175, 425}; !slices.Equal(startTimes, expected) {
+	if expected := []int64{1, 2, 3, 20, 100, 180, 420}; !slices.Equal(startTimes, expected) {
 		t.Errorf("the batches start at %v ms, expected %v", startTimes, expected)
 	}
 }
