@@ -94,9 +94,14 @@ func (d *driver) wake() {
 
 func (d *driver) queueEvent(queued event) {
 	if d.tracer != nil {
-		d.events = append(d.events, timedEvent{queued, d.engine.config.Now()})
+		d.addEvent(queued)
 		d.wake()
 	}
+}
+
+// addEvent is queueEvent for a running driver, which it does not wake.
+func (d *driver) addEvent(added event) {
+	d.events = append(d.events, timedEvent{added, d.engine.config.Now()})
 }
 
 // advance passes the queued events to the tracer, and takes its actions.
@@ -223,8 +228,7 @@ func (d *driver) handleStatus(switchID string, status *pb.HopStatus) {
 
 // handleBatch takes ownership of encoded, which is a pb.RecordBatch.
 func (d *driver) handleBatch(switchID string, encoded []byte) {
-	receiveTime := d.engine.config.Now()
-	d.events = append(d.events, timedEvent{time: receiveTime, handle: func(now time.Duration) {
+	d.addEvent(func(now time.Duration) {
 		decoder := batchDecoderPool.Get().(*batchDecoder)
 		defer batchDecoderPool.Put(decoder)
 		batch, err := decoder.decode(encoded)
@@ -234,9 +238,9 @@ func (d *driver) handleBatch(switchID string, encoded []byte) {
 			err = d.tracer.HandleBatch(now, switchID, batch)
 		}
 		d.logRefusal(switchID, err)
-	}})
+	})
 	d.deferredBytes += len(encoded)
-	if d.awaitedBatchCount--; d.awaitedBatchCount > 0 && receiveTime < d.deferralEnd {
+	if d.awaitedBatchCount--; d.awaitedBatchCount > 0 && d.engine.config.Now() < d.deferralEnd {
 		d.engine.loop.setTimer(d.timer, min(d.timer.dueTime, d.deferralEnd))
 	} else {
 		d.wake()
@@ -256,7 +260,10 @@ func (d *driver) logRefusal(switchID string, err error) {
 }
 
 func (d *driver) handleConnectionFailure(switchID string, cause error) {
-	d.queueEvent(func(now time.Duration) { d.tracer.HandleConnectionFailure(now, switchID, cause) })
+	d.addEvent(func(now time.Duration) { d.tracer.HandleConnectionFailure(now, switchID, cause) })
+	if !d.tracer.IsKnownDead(switchID) {
+		d.wake()
+	}
 }
 
 func (d *driver) startCommit() {

@@ -196,7 +196,7 @@ func (t *Tracer) sendAttachmentRequest(s *session) {
 		dueTime = s.requests.statusTime
 	}
 	if s.unansweredSince != unset || s.release != nil {
-		dueTime = min(dueTime, s.computeRetryTime())
+		dueTime = min(dueTime, t.computeRetryTime(s))
 	}
 	// The delay between retries must not use up the end of the period.
 	if lastPollTime := t.computeAttachmentEnd() - timing.answerTimeout; s.release == nil && s.subscribeTime < lastPollTime {

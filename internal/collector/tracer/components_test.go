@@ -1,6 +1,7 @@
 package tracer
 
 import (
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -65,11 +66,21 @@ func TestPathFollowerOpensHintsOnceAndOnlyWithALiveOrigin(t *testing.T) {
 }
 
 func TestSessionIsAskedRarelyOnlyWhileALongOutageLasts(t *testing.T) {
-	s := newSession("a", 0)
+	s, trace := newSession("a", 0), &traceContext{}
 	s.subscribeTime, s.failure, s.retryCount = 0, "connection refused", 10
 	for outage, expected := range map[time.Duration]time.Duration{0: timing.maxRetryDelay, 14 * time.Second: timing.maxRetryDelay, time.Minute: timing.longOutageRetryDelay} {
-		if s.sharedOutage = outage; s.computeRetryTime() != expected {
-			t.Errorf("after an outage of %s: retry time = %s, expected %s", outage, s.computeRetryTime(), expected)
+		if s.sharedOutage = outage; trace.computeRetryTime(s) != expected {
+			t.Errorf("after an outage of %s: retry time = %s, expected %s", outage, trace.computeRetryTime(s), expected)
+		}
+	}
+}
+
+func TestTimeoutsOfDeadSwitchesLeadToOneRoundOfRetries(t *testing.T) {
+	for _, requestTime := range []time.Duration{time.Second, 4 * time.Second} {
+		s, trace := newSession("a", 0), &traceContext{}
+		s.subscribeTime, s.sharedOutage = requestTime, time.Minute
+		if s.acceptFailure(6*time.Second, os.ErrDeadlineExceeded); trace.computeRetryTime(s) != timing.longOutageRetryDelay {
+			t.Errorf("request at %s: retry time = %s, expected %s", requestTime, trace.computeRetryTime(s), timing.longOutageRetryDelay)
 		}
 	}
 }

@@ -90,31 +90,31 @@ func (t *Tracer) noteRequest(s *session) {
 		s.retryCount++
 	}
 	s.sent, s.subscribeTime = t.getDesiredSubscription(s), t.now
-	t.wakeAt(s.computeRetryTime())
+	t.wakeAt(t.computeRetryTime(s))
 }
 
-func (s *session) computeRetryTime() time.Duration {
+func (t *traceContext) computeRetryTime(s *session) time.Duration {
+	if s.hasLongOutage() {
+		// The collectors probe the switch for all traces, and sharedOutage is 0 once it has answered. The retries of a trace share an Advance.
+		retryTime := s.subscribeTime + s.allowance + timing.longOutageRetryDelay
+		return retryTime - max(0, retryTime-t.config.SubmitTime)%timing.quietTick
+	}
 	delay := timing.retryDelay
 	if s.failure != "" {
 		delay = timing.reconnectDelay
 	}
-	delay = computeBackoff(delay, s.retryCount, timing.maxRetryDelay)
-	if s.sharedOutage >= timing.longOutage {
-		// The collectors probe the switch for all traces, and sharedOutage is 0 once it has answered.
-		delay = timing.longOutageRetryDelay
-	}
-	return s.subscribeTime + s.allowance + delay
+	return s.subscribeTime + s.allowance + computeBackoff(delay, s.retryCount, timing.maxRetryDelay)
 }
 
 // computeSubscribeTime returns when the next Subscribe to s is due.
 func (t *Tracer) computeSubscribeTime(s *session) time.Duration {
 	switch {
 	case s.failure != "":
-		return s.computeRetryTime()
+		return t.computeRetryTime(s)
 	case s.sent != t.getDesiredSubscription(s) || t.hasOrigin(func(o *origin) bool { return o.session == s && t.samplers.hasUnsentSettings(o) }):
 		return t.now
 	case s.unansweredSince != unset:
-		return min(max(s.requests.statusTime, s.subscribeTime+s.allowance), s.computeRetryTime())
+		return min(max(s.requests.statusTime, s.subscribeTime+s.allowance), t.computeRetryTime(s))
 	case s.isOnPath && !s.status.GetArmsAhead() && s.epoch != nil && s.statusCount < maxClockProbeCount && s.epoch.MeasureClockUncertainty() > timing.maxClockUncertainty:
 		return min(s.requests.statusTime, s.statusTime+timing.statusPollInterval)
 	case s.status.GetState() != pb.ArmState_armed || s.hasPendingCounter() || len(s.epoch.ListOpenClaims()) > 0 ||

@@ -222,8 +222,10 @@ func (s *session) acceptFailure(now time.Duration, cause error) {
 			s.localFailureTime = now
 		}
 	} else if networkError, isNetworkError := errors.AsType[net.Error](cause); isNetworkError && networkError.Timeout() {
-		// The timeout has been the backoff, so the lost request is repeated at once.
-		s.subscribeTime = unset
+		if !s.hasLongOutage() {
+			// The timeout has been the backoff, so the lost request is repeated at once.
+			s.subscribeTime = unset
+		}
 	} else if s.agentEndTime == unset {
 		s.agentEndTime, s.firstAgentEndTime = now, now
 	} else if s.failure == "" && now < s.firstAgentEndTime+timing.refusalTimeout {
@@ -244,6 +246,8 @@ func (s *session) measureOutage(now time.Duration) time.Duration {
 	}
 	return max(s.sharedOutage, now-s.unansweredSince)
 }
+
+func (s *session) hasLongOutage() bool { return s.sharedOutage >= timing.longOutage }
 
 // hasLocalFailure reports whether only the collector's own failure makes the switch unreachable.
 func (s *session) hasLocalFailure() bool { return s.localFailureTime != unset && !s.isDown }

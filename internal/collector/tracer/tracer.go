@@ -244,6 +244,12 @@ func (t *Tracer) HandleConnectionFailure(now time.Duration, switchID string, cau
 	}
 }
 
+// IsKnownDead reports whether a further failure of the connection to switchID can wait for the next Advance.
+func (t *Tracer) IsKnownDead(switchID string) bool {
+	s := t.findSession(switchID)
+	return s != nil && s.failure != "" && s.hasLongOutage()
+}
+
 // Advance acts on all events so far and on the passing of time.
 func (t *Tracer) Advance(now time.Duration) Actions {
 	t.setTime(now)
@@ -279,8 +285,13 @@ func (t *Tracer) Advance(now time.Duration) Actions {
 	return t.actions
 }
 
-// isQuiet reports whether a healthy flow is being marked at the rate limit, and no timeout without a wake time is running.
+// isQuiet reports whether no timeout without a wake time is running: a healthy flow is being marked at the rate limit, or the
+// attachment waits only for dead switches.
 func (t *Tracer) isQuiet() bool {
+	if t.phase == attaching {
+		return !t.isWriting() && t.now+2*timing.quietTick < t.computeAttachmentEnd() && t.now >= t.attachment.startTime+timing.quietTick &&
+			!t.hasSession(func(s *session) bool { return !s.isReleased && !s.hasLongOutage() })
+	}
 	return t.phase == marking && t.analyzer.looksHealthy() && len(t.origins) == 1 && !t.plan.GetTraceReplies() && !t.compact.isUsed &&
 		!t.isWriting() && t.now >= t.watchedUntil && t.now+timing.quietTick < t.deadline-2*timing.proofTime &&
 		t.origins[0].isOpen() && t.nics.isKnownBusy(t.origins[0], t.now+timing.quietTick) &&
