@@ -101,6 +101,7 @@ func (a *Agent) arriveCompact(arrival event, packet *Packet) Visit {
 	if len(held.claimants) == 0 {
 		visit.fields |= unclaimedField
 	}
+	arrival.hopLimit = packet.HopLimit
 	a.holdRecord(held, arrival, a.countVisit(visit, countingPoint{kind: pb.EventKind_arrive, peer: arrival.peer}, packet), packet)
 	return visit
 }

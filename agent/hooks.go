@@ -35,6 +35,9 @@ type Packet struct {
 	// HasCompactMark is set for ArriveFromTunnel if mark.IsCompactTTL is true of the outer TTL, and for LeaveToTunnel if the
 	// packet was sent with mark.CompactTTL. It is used only with Config.HasCompactMarks, and only without a 16-byte mark.
 	HasCompactMark bool
+	// HopLimit is the TTL or hop limit of the tenant's packet on the link, or 0 if it is unknown. It is used only with HasCompactMark,
+	// and tells the turns of a loop apart.
+	HopLimit uint8
 	// EchoIdentifier is that of an ICMP or ICMPv6 echo request or reply, and 0 for any other packet. Behind a source NAT,
 	// it alone separates the pings of several clients.
 	EchoIdentifier uint16
@@ -241,6 +244,9 @@ func (a *Agent) handleLeave(visit Visit, peer string, link pb.Link, sentMark []b
 	if !departure.isAtPort() {
 		parsed, err := mark.Parse(sentMark)
 		departure.hasCompactMark = sentMark == nil && a.isSentCompact(visit, packet) && packet.getFingerprint() != 0
+		if departure.hasCompactMark {
+			departure.hopLimit = packet.HopLimit
+		}
 		departure.markMissing = !departure.hasCompactMark && (err != nil || parsed != visit.computeNextMark())
 		departure.isRouted, departure.outerHeader = !packet.IsFlooded && !packet.MayBeFlooded, internOuterHeader(packet.OuterHeader)
 	}

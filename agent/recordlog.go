@@ -24,7 +24,7 @@ const (
 type event struct {
 	kind                             pb.EventKind
 	hopIndex                         uint8
-	receiveDelayExponent             uint8
+	receiveDelayExponent, hopLimit   uint8
 	markMissing, isFlooded, isRouted bool
 	isAddressed, hasCompactMark      bool
 	fragmentOffset, fragmentLength   uint16

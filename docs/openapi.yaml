@@ -1429,6 +1429,12 @@ components:
           description: |-
             Set on a leave to a tunnel with the compact mark. An agent sets mark_missing too, so that a collector which does not know
              this field names no link. Evidence has only this field.
+        hop_limit:
+          type: integer
+          title: hop_limit
+          description: |-
+            On an arrive or a leave with the compact mark: the TTL or hop limit of the tenant's packet on the link, or 0 if it is unknown.
+             It tells the turns of a loop apart. Evidence omits it.
         addressed_switch_id:
           type: string
           title: addressed_switch_id

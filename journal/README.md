@@ -148,6 +148,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [tracer-fault-injection](tracer-fault-injection.md) | Wrap the agent's session, and draw each delay from a hash | The reference tracer pays the same delays |
 | [lab-process-faults](lab-process-faults.md) | Proxies, seccomp, resource limits and a patched vDSO | Process faults need no root, and no hook in the product |
 | [real-network-lab](real-network-lab.md) | Captures everywhere, judged by the lab's checker | Real traffic is scored by the same gates |
+| [compact-attribution](compact-attribution.md) | A join is provisional, and each summary attributes arrivals by causality, hop limit and the sender's watermark | The two wrong sites among equal packets, and a third that only a script showed, are gone |
 | [compact-stand-ins](compact-stand-ins.md) | The outer TTL travels in the trailer, and the ledger joins deferred records afterwards | The simulation runs compact links and the Linux agent's way of marking, and found two ways to name a wrong hop |
 | [simulation](simulation.md) | The agent, switch and tracer run unchanged on a virtual clock | 0.1.0 ran 10 million traces without a failed schedule. With the real engine and checks of whole flows, 28 of 38,800 failed; it lists their kinds |
 | [ci-stages](ci-stages.md) | Run the stages of CI side by side, and keep slow packages out of `go test -short` | The reproducers under QEMU still exceed the aim of 15 minutes |

@@ -111,7 +111,7 @@ func (v *hostView) describePoint(event *hooks.Event) (packet agent.Packet, peer 
 		Flow: event.Get(event.Network), HasCompactMark: event.HasCompactMark != 0, FragmentOffset: event.FragmentOffset,
 		FragmentLength: event.FragmentLength, Time: time.Duration(event.Time),
 		FlowCounter:    agent.FlowCounter{ID: event.CounterID, Count: event.Count, QueueDropCount: event.QueueDropCount},
-		EchoIdentifier: event.EchoIdentifier, Fingerprint: event.Fingerprint,
+		EchoIdentifier: event.EchoIdentifier, Fingerprint: event.Fingerprint, HopLimit: event.Lifetime,
 	}
 	if packet.Size, packet.TCPFlags = event.DescribeMarkedSegment(); event.Link != 0 {
 		// The kernel counts each address of a peer by itself.

@@ -78,15 +78,18 @@ func (c *traceCheck) checkEachPacket(packetIDs packetset.Set, check func(packetI
 	return nil
 }
 
-// hasEquivalentDuplicate reports whether a compact link delivered packetID twice, and not clearly before the equal packet otherID was
-// marked. A link that duplicates one and loses the other gives both its ends, and the tenant, the same bytes as a healthy one.
+// hasEquivalentDuplicate reports whether a compact link lost otherID or its mark, and delivered the equal packetID twice, not clearly before that
+// was sent. A link that duplicates one and loses the other gives both its ends, and the tenant, the same bytes as a healthy one.
 func (t *truth) hasEquivalentDuplicate(packetID, otherID int) bool {
 	if packetID == otherID {
 		return false
 	}
 	p, other := &t.packets[packetID], &t.packets[otherID]
-	return other.mark != nil && p.has(func(second *event) bool {
-		return second.Action == ledger.Arrived && second.IsCompact && second.time >= other.mark.time.Add(-armingTolerance) && p.has(func(first *event) bool {
+	return p.has(func(second *event) bool {
+		isLostOnSameLink := func(sent *event) bool {
+			return second.receives(sent) && other.vanishesAfter(sent) && second.time >= sent.time.Add(-armingTolerance)
+		}
+		return second.Action == ledger.Arrived && second.IsCompact && other.has(isLostOnSameLink) && p.has(func(first *event) bool {
 			return first != second && first.Action == ledger.Arrived && first.isAtSameVisit(second) && first.hasSameFragment(second)
 		})
 	})

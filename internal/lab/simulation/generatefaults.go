@@ -119,10 +119,8 @@ func (g *generator) removeConflictingFaults() {
 		case vswitch.FaultLoop:
 			return f.Reply
 		case vswitch.FaultFalseMark:
-			// The product assumes that no packet with a false mark equals a marked one. In a loop, a packet that has lost its mark equals its earlier turn.
-			return hasOther(func(other *vswitch.Fault) bool {
-				return other.Kind == vswitch.FaultRetransmit || other.Kind == vswitch.FaultLoop
-			})
+			// The product assumes that no packet with a false mark equals a marked one.
+			return hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultRetransmit })
 		case vswitch.FaultDuplicate, vswitch.FaultFragment:
 			// In a loop they would double a packet at every turn.
 			return hasOther(func(other *vswitch.Fault) bool { return other.Kind == vswitch.FaultLoop })

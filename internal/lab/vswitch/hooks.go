@@ -82,7 +82,7 @@ func (j *job) reportTunnelArrival() {
 		return
 	}
 	arrived := j.getHookPacket()
-	arrived.HasCompactMark = j.getReceivedMark().isCompact
+	arrived.HasCompactMark, arrived.HopLimit = j.getReceivedMark().isCompact, j.frame.TTL()
 	if offload := j.datapath.offload; offload != nil {
 		j.offloaded = offload.arriveFromTunnel(j.previousHop, j.inputLink, j.receivedMark, arrived)
 	} else {
@@ -103,7 +103,7 @@ func (j *job) reportTunnelLeave(sent wireMark) {
 		return
 	}
 	left := j.getHookPacket()
-	left.HasCompactMark = sent.isCompact
+	left.HasCompactMark, left.HopLimit = sent.isCompact, j.frame.TTL()
 	if getHeader := j.datapath.owner.config.GetOuterHeader; getHeader != nil && j.isMarked() {
 		left.OuterHeader = new(getHeader(j.nextHop.Peer, j.nextHop.Link, left.Flow))
 	}

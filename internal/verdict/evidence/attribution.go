@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -41,6 +40,15 @@ type unattributedArrivals struct {
 	hasWaitedLong bool
 }
 
+// awaitSender reports whether the watermark of sender precedes dueTime, and then notes that in u.
+func (u *unattributedArrivals) awaitSender(sender *Epoch, dueTime int64) bool {
+	watermarkTime, _ := sender.WatermarkBounds()
+	if int64(watermarkTime) < dueTime {
+		u.sender, u.dueTime = sender, max(u.dueTime, dueTime)
+	}
+	return int64(watermarkTime) < dueTime
+}
+
 func isPrompt(leave, arrival timeRange) bool {
 	return arrival.start <= leave.end && leave.start-clockMargin <= arrival.end && arrival.end-leave.start <= maxPromptTransit
 }
@@ -51,19 +59,11 @@ func (l *Log) attributeVisits(maxDelay int64) {
 		return
 	}
 	l.findSlowArrivals()
-	links := l.collectMarkedLinks()
-	for _, link := range links {
-		if link.isInLoop {
-			continue
-		}
-		if loop := findLoop(link); len(loop) > 0 {
-			matchLoop(loop)
-		} else {
-			link.leaveIndexes, link.isCertain = matchInOrder(link.leaves, link.arrivals)
-		}
-	}
 	matches := map[visitID]*visitMatch{}
-	for _, link := range links {
+	for _, link := range l.collectMarkedLinks() {
+		if link.leaveIndexes, link.isCertain = matchInOrder(link.leaves, link.arrivals); link.isInCycle() {
+			link.leaveIndexes = slices.Repeat([]int{noLeave}, len(link.arrivals))
+		}
 		l.addMatches(link, maxDelay, matches)
 	}
 	for _, run := range l.runs {
@@ -108,32 +108,24 @@ func (j *joinState) addAmbiguous(packetID mark.PacketID, leaves []*compactLeave)
 // addMatches adds to matches each arrival of link that can be of no unknown leave.
 func (l *Log) addMatches(link *markedLink, maxDelay int64, matches map[visitID]*visitMatch) {
 	for index, arrival := range link.arrivals {
-		leaveIndex, unattributed := link.leaveIndexes[index], l.join.unattributed[link.key.linkKey]
-		if leaveIndex == noLeave {
+		unattributed := l.join.unattributed[link.key.linkKey]
+		if link.leaveIndexes[index] == noLeave || !l.isAttributable(link.leaves[link.leaveIndexes[index]], arrival, maxDelay, &unattributed) {
 			l.join.unattributed[link.key.linkKey] = unattributed
 			continue
 		}
-		// In a loop, a second arrival is a duplicate only if no other leave can have caused it.
-		leave, isRepeated := link.leaves[leaveIndex], link.isInLoop && index > 0 && link.leaveIndexes[index-1] == leaveIndex
-		needsSender := isRepeated || !isPrompt(leave.timeRange, arrival.timeRange)
-		transit := timeRange{leave.minArrivalTime + clockMargin, arrival.end}
-		watermarkTime, _ := leave.epoch.WatermarkBounds()
-		switch {
-		case link.isInLoop && !arrival.epoch.hasAllRecords(transit):
-		case needsSender && int64(watermarkTime) < arrival.end:
-			unattributed = unattributedArrivals{sender: leave.epoch, dueTime: max(unattributed.dueTime, arrival.end)}
-		case needsSender && (!leave.epoch.hasAllRecords(timeRange{leave.end, arrival.end}) || l.hasRestartedSince(leave.epoch, arrival.start-maxDelay)):
-		case isRepeated && link.hasLeaveWithoutArrival():
-		default:
-			match := &visitMatch{leave: leave, hopCount: 1, isCertain: link.isCertain}
-			if l.events[arrival.eventIndex].GetPeer() != link.key.senderID {
-				match.hopCount = 2
-			}
-			matches[arrival.getVisitID()] = match
-			continue
+		match := &visitMatch{leave: link.leaves[link.leaveIndexes[index]], hopCount: 1, isCertain: link.isCertain}
+		if l.events[arrival.eventIndex].GetPeer() != link.key.senderID {
+			match.hopCount = 2
 		}
-		l.join.unattributed[link.key.linkKey] = unattributed
+		matches[arrival.getVisitID()] = match
 	}
+}
+
+// isAttributable reports whether arrival is prompt, or its sender has reported every equal leave that it may be of. It notes in
+// unattributed if that report can still come.
+func (l *Log) isAttributable(leave, arrival timedRecord, maxDelay int64, unattributed *unattributedArrivals) bool {
+	return isPrompt(leave.timeRange, arrival.timeRange) ||
+		!unattributed.awaitSender(leave.epoch, arrival.end) && leave.epoch.hasAllRecords(timeRange{leave.end, arrival.end}) && !l.hasRestartedSince(leave.epoch, arrival.start-maxDelay)
 }
 
 // hasAllRecords reports whether e was armed from the start of period on, and has declared no gap that may concern it.
@@ -157,7 +149,7 @@ func (l *Log) resolveVisit(id visitID, matches map[visitID]*visitMatch) joinedVi
 	if match != nil && match.isResolved {
 		return visit
 	}
-	visit.isUnattributed = true
+	visit.attribution = unknownPacket
 	id.epoch.visits.joined[id.number] = visit
 	if match == nil {
 		return visit
@@ -167,9 +159,11 @@ func (l *Log) resolveVisit(id visitID, matches map[visitID]*visitMatch) joinedVi
 	if match.leave.visitNumber != 0 {
 		previous = l.resolveVisit(match.leave.getVisitID(), matches)
 	}
-	if !previous.isUnattributed {
+	if previous.attribution != unknownPacket {
 		visit.packetID, visit.hopIndex = previous.packetID, min(previous.hopIndex+match.hopCount, mark.MaxHopIndex)
-		visit.isInterchangeable, visit.isUnattributed = previous.isInterchangeable || !match.isCertain, false
+		if visit.attribution = previous.attribution; !match.isCertain {
+			visit.attribution = interchangeablePacket
+		}
 		id.epoch.visits.joined[id.number] = visit
 	}
 	return visit
@@ -177,7 +171,7 @@ func (l *Log) resolveVisit(id visitID, matches map[visitID]*visitMatch) joinedVi
 
 // relabelRecord gives held the packet ID and the hop index of visit.
 func (l *Log) relabelRecord(held *storedRecord, visit joinedVisit) {
-	held.packetID, held.isInterchangeable, held.isUnattributed = visit.packetID, visit.isInterchangeable, visit.isUnattributed
+	held.packetID, held.attribution = visit.packetID, visit.attribution
 	if event := l.events[held.eventIndex]; event.GetHopIndex() != visit.hopIndex {
 		if len(l.events)+2 > maxTableSize {
 			l.join.hasStaleHopIndexes = true
@@ -185,103 +179,6 @@ func (l *Log) relabelRecord(held *storedRecord, visit joinedVisit) {
 		}
 		held.eventIndex = l.internEventAt(event, visit.hopIndex)
 	}
-}
-
-// collectMarkedLinks sets and returns the links of the compact leaves, with the arrivals that have joined them.
-func (l *Log) collectMarkedLinks() (links []*markedLink) {
-	leaves, arrivals := l.listTimedRecords()
-	l.join.links, l.join.unattributed = map[equalMarksKey]*markedLink{}, map[linkKey]unattributedArrivals{}
-	firstLinks := map[linkKey]*markedLink{}
-	makeLeaveKey := func(leave timedRecord) equalMarksKey {
-		return equalMarksKey{l.makeLinkKey(leave.epoch.facts.GetSwitchId(), leave.flowIndex, leave.fingerprint), l.events[leave.eventIndex].GetPeer()}
-	}
-	for _, leave := range leaves {
-		key := makeLeaveKey(leave)
-		if l.join.links[key] == nil {
-			l.join.links[key] = &markedLink{key: key}
-			links, firstLinks[key.linkKey] = append(links, l.join.links[key]), cmp.Or(firstLinks[key.linkKey], l.join.links[key])
-		}
-		l.join.links[key].leaves = append(l.join.links[key].leaves, leave)
-	}
-	entryLinks, skippingLinks := map[visitID]*markedLink{}, map[equalMarksKey]*markedLink{}
-	for _, arrival := range arrivals {
-		key := l.makeLinkKey(l.events[arrival.eventIndex].GetPeer(), arrival.flowIndex, arrival.fingerprint)
-		// A switch to which no such packet was sent has taken over the address of the first.
-		link := cmp.Or(l.join.links[equalMarksKey{key, arrival.epoch.facts.GetSwitchId()}], firstLinks[key])
-		if inbound := l.findInboundLeave(key); link == nil && inbound != nil {
-			inboundKey := equalMarksKey{l.makeLinkKey(l.epochs[inbound.epochIndex].facts.GetSwitchId(), inbound.flowIndex, key.fingerprint), key.senderID}
-			if link = skippingLinks[inboundKey]; link == nil && l.join.links[inboundKey] != nil {
-				link = &markedLink{key: inboundKey, leaves: l.join.links[inboundKey].leaves}
-				links, skippingLinks[link.key] = append(links, link), link
-			}
-		}
-		if link == nil {
-			l.join.unattributed[key] = unattributedArrivals{}
-			continue
-		}
-		link.arrivals, entryLinks[arrival.getVisitID()] = append(link.arrivals, arrival), link
-	}
-	for _, leave := range leaves {
-		if entry, exit := entryLinks[leave.getVisitID()], l.join.links[makeLeaveKey(leave)]; entry != nil && !slices.Contains(entry.successors, exit) {
-			entry.successors = append(entry.successors, exit)
-		}
-	}
-	for _, link := range links {
-		for index := len(link.leaves) - 2; index >= 0; index-- {
-			link.leaves[index].minArrivalTime = min(link.leaves[index].minArrivalTime, link.leaves[index+1].minArrivalTime)
-		}
-	}
-	return links
-}
-
-// listTimedRecords returns the compact leaves and the arrives of the joined visits of the ambiguous packets, ordered by time.
-func (l *Log) listTimedRecords() (leaves, arrivals []timedRecord) {
-	// A leave is logged after its send, so only the arrive of its visit gives a time before that.
-	type visitKey struct {
-		visitID
-		packetID mark.PacketID
-		hopIndex uint32
-	}
-	makeVisitKey := func(timed timedRecord) visitKey {
-		if timed.visitNumber != 0 {
-			return visitKey{visitID: timed.getVisitID()}
-		}
-		return visitKey{timed.getVisitID(), timed.packetID, l.traits[timed.eventIndex].getHopIndex()}
-	}
-	startTimes := map[visitKey]int64{}
-	for _, run := range l.runs {
-		epoch := l.epochs[run.epochIndex]
-		for index := 0; index < len(run.records) && epoch.clock.IsKnown(); index++ {
-			held := &run.records[index]
-			if !l.join.isAmbiguous(held) {
-				continue
-			}
-			timed := timedRecord{storedRecord: held, epoch: epoch, timeRange: epoch.findTimeRange(held.time)}
-			if event := l.events[held.eventIndex]; event.GetHasCompactMark() {
-				leaves = append(leaves, timed)
-			} else if event.GetKind() == pb.EventKind_arrive {
-				if known, isKnown := startTimes[makeVisitKey(timed)]; !isKnown || timed.start < known {
-					startTimes[makeVisitKey(timed)] = timed.start
-				}
-				if held.visitNumber != 0 {
-					arrivals = append(arrivals, timed)
-				}
-			}
-		}
-	}
-	for index, leave := range leaves {
-		startTime, isKnown := startTimes[makeVisitKey(leave)]
-		if !isKnown {
-			startTime = leave.start - maxJoinLead
-		}
-		leaves[index].minArrivalTime = startTime - clockMargin
-	}
-	compareTimes := func(left, right timedRecord) int {
-		return cmp.Or(cmp.Compare(left.getEstimate(), right.getEstimate()), cmp.Compare(left.visitNumber, right.visitNumber))
-	}
-	slices.SortStableFunc(leaves, compareTimes)
-	slices.SortStableFunc(arrivals, compareTimes)
-	return leaves, arrivals
 }
 
 // findTimeRange returns the bounds of hopTime on the collector's clock.
@@ -296,7 +193,7 @@ func (l *Log) listSummarized(epoch *Epoch) (summarized sequenceSet) {
 	}
 	for _, run := range l.runs {
 		for index := 0; index < len(run.records) && run.epochIndex == epoch.index; index++ {
-			if sequence := run.firstSequence + uint32(index); !run.records[index].isUnattributed {
+			if sequence := run.firstSequence + uint32(index); run.records[index].attribution != unknownPacket {
 				summarized = summarized.add(span{sequence, sequence + 1})
 			}
 		}

@@ -41,14 +41,14 @@ type equalMarksKey struct {
 	peer string
 }
 
-// markedLink is the leaves of one equalMarksKey, and the arrivals that have joined them. Both are ordered by time.
+// markedLink is the leaves of one equalMarksKey and hop limit, and the arrivals that have joined them. Both are ordered by time.
 type markedLink struct {
 	key              equalMarksKey
 	leaves, arrivals []timedRecord
 	// leaveIndexes has the index of the leave of each arrival, or noLeave.
 	leaveIndexes []int
 	// isCertain is false if the times do not show which leaves have no arrival.
-	isCertain, isInLoop bool
+	isCertain bool
 	// successors are the links on which the packets of arrivals left.
 	successors []*markedLink
 }
@@ -139,23 +139,32 @@ func (s *summarizer) findLeaveSpan(mark passage) leaveSpan {
 		return own
 	}
 	key := s.log.makeLinkKey(s.getLoggingSwitchID(mark.from), mark.from.flowIndex, mark.from.fingerprint)
-	link := s.log.join.links[equalMarksKey{key, s.getAddressedID(mark.from)}]
-	if link == nil || len(link.arrivals) == 0 {
-		return own
+	for _, link := range s.log.join.links[equalMarksKey{key, s.getAddressedID(mark.from)}] {
+		if len(link.arrivals) > 0 && slices.ContainsFunc(link.leaves, func(leave timedRecord) bool {
+			return leave.time == mark.from.time && int(leave.packetID) == mark.packetID
+		}) {
+			return link.widenSpan(own, mark.from.epochIndex)
+		}
 	}
-	minArrivalTime, arrivalIndex := fact.DistantFuture, len(link.arrivals)-1
-	for index, leave := range slices.Backward(link.leaves) {
-		if leave.epoch.index != mark.from.epochIndex {
+	return own
+}
+
+// widenSpan returns the span of the leave of own, which the epoch with epochIndex has logged.
+func (l *markedLink) widenSpan(own leaveSpan, epochIndex uint16) leaveSpan {
+	leaveTime := own.firstTime
+	minArrivalTime, arrivalIndex := fact.DistantFuture, len(l.arrivals)-1
+	for index, leave := range slices.Backward(l.leaves) {
+		if leave.epoch.index != epochIndex {
 			continue
 		}
-		for arrivalIndex >= 0 && link.leaveIndexes[arrivalIndex] > index {
+		for arrivalIndex >= 0 && l.leaveIndexes[arrivalIndex] > index {
 			arrivalIndex--
 		}
-		if leave.time < mark.from.time && (arrivalIndex < 0 || link.arrivals[arrivalIndex].end < minArrivalTime) {
+		if leave.time < leaveTime && (arrivalIndex < 0 || l.arrivals[arrivalIndex].end < minArrivalTime) {
 			break
 		}
 		own.firstTime, own.lastTime, minArrivalTime = min(own.firstTime, leave.time), max(own.lastTime, leave.time), leave.minArrivalTime
-		if leave.time < mark.from.time {
+		if leave.time < leaveTime {
 			own.startTime = min(own.startTime, minArrivalTime)
 		}
 	}

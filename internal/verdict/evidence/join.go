@@ -34,10 +34,9 @@ type visitRecord struct {
 
 // joinedVisit is what the arrive of a visit has given it.
 type joinedVisit struct {
-	packetID mark.PacketID
-	hopIndex uint32
-	// The two flags are as in storedRecord.
-	isInterchangeable, isUnattributed bool
+	packetID    mark.PacketID
+	hopIndex    uint32
+	attribution attribution
 	// The sequence number and the time of the arrive.
 	sequence uint32
 	time     int64
@@ -58,7 +57,7 @@ type joinState struct {
 	hasEqualMarks bool
 	ambiguousIDs  packetset.Set
 	// links and unattributed are the results of the latest attributeVisits. links lasts only for that summary.
-	links        map[equalMarksKey]*markedLink
+	links        map[equalMarksKey][]*markedLink
 	unattributed map[linkKey]unattributedArrivals
 	// hasStaleHopIndexes is set once the table of events had no space for a corrected hop index.
 	hasStaleHopIndexes bool

@@ -186,3 +186,40 @@ func TestEqualMarksGetAMaximumMatching(t *testing.T) {
 		}
 	}
 }
+
+// The packet goes from a to b, back to a and to b again, all within the uncertainty of the clocks.
+func TestHopLimitSeparatesTheTurnsOfALoop(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		hopLimits       [3]uint32
+		expectedIndexes []uint32
+	}{
+		"routers": {[3]uint32{64, 63, 62}, []uint32{0, 1, 1, 2, 2, 3}},
+		"bridges": {[3]uint32{64, 64, 64}, []uint32{0}},
+		"unknown": {[3]uint32{}, []uint32{0}},
+	} {
+		log, switchIDs, sequences := &Log{}, []string{"a", "b"}, map[string]uint32{}
+		addRecord := func(switchID string, packetID mark.PacketID, event *pb.Event) {
+			status := &pb.HopStatus{Epoch: 1, State: pb.ArmState_armed, RequestTime: int64(leaveTime), ReceiveTime: int64(leaveTime), ReplyTime: int64(leaveTime)}
+			testrequire.NoError(t, log.AddStatus(switchID, status, leaveTime))
+			record := wire.Record{Time: leaveTime, Sequence: sequences[switchID], PacketID: packetID, Fingerprint: sentFingerprint}
+			testrequire.NoError(t, log.AddBatch(switchID, makeBatch(record, event)))
+			sequences[switchID]++
+		}
+		packetID := mark.PacketID(sentPacketID)
+		for turn, hopLimit := range testCase.hopLimits {
+			senderID, receiverID := switchIDs[turn%2], switchIDs[1-turn%2]
+			addRecord(senderID, packetID, &pb.Event{Kind: pb.EventKind_leave, Link: pb.Link_vxlan, Peer: receiverID, HopIndex: uint32(min(turn, 1)), HasCompactMark: true, HopLimit: hopLimit})
+			packetID = mark.FirstVisitNumber + mark.PacketID(turn)
+			addRecord(receiverID, packetID, &pb.Event{Kind: pb.EventKind_arrive, Link: pb.Link_vxlan, Peer: senderID, HopIndex: 1, HopLimit: hopLimit})
+		}
+		log.attributeVisits(int64(time.Second))
+		var hopIndexes []uint32
+		for _, held := range log.sortByPacket().packets[sentPacketID] {
+			hopIndexes = append(hopIndexes, log.events[held.eventIndex].GetHopIndex())
+		}
+		// A leave whose arrival is left out must not count as lost.
+		if isWithheld := len(log.listUnjoinedArrivals()) > 0; !slices.Equal(hopIndexes, testCase.expectedIndexes) || isWithheld != (len(hopIndexes) == 1) {
+			t.Errorf("%s: hop indexes = %v and withheld = %t, expected %v, and withheld only without arrivals", name, hopIndexes, isWithheld, testCase.expectedIndexes)
+		}
+	}
+}

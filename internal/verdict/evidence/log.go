@@ -252,7 +252,7 @@ func (l *Log) addRecords(epoch *Epoch, batch *pb.RecordBatch, flowIndexes []uint
 		}
 		event := batch.Events[row.EventIndex]
 		added := storedRecord{time: int64(row.Time), packetID: row.PacketID, size: row.Size, flowIndex: flowIndexes[row.FlowIndex], fingerprint: row.Fingerprint}
-		added.outerHeaderNumber = headerNumbers[row.EventIndex]
+		added.outerHeaderNumber, added.hopLimit = headerNumbers[row.EventIndex], uint8(event.GetHopLimit())
 		if row.PacketID.IsVisitNumber() {
 			if row.FlowCount != 0 {
 				recent := &recentCounters[event.GetKind()]
@@ -330,9 +330,9 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 		if l.eventIndexes == nil {
 			l.eventIndexes = map[eventKey]uint16{}
 		}
-		if event.GetMarkMissing() != key.markMissing || event.GetOuterHeader() != nil {
+		if event.GetMarkMissing() != key.markMissing || event.GetOuterHeader() != nil || event.GetHopLimit() != 0 {
 			event = proto.CloneOf(event)
-			event.MarkMissing, event.OuterHeader = key.markMissing, nil
+			event.MarkMissing, event.OuterHeader, event.HopLimit = key.markMissing, nil, 0
 		}
 		index = uint16(len(l.events))
 		l.eventIndexes[key] = index

@@ -19,11 +19,22 @@ type storedRecord struct {
 	eventIndex, flowIndex, size, counterNumber uint16
 	// outerHeaderNumber is a result of outerHeaderTable.intern.
 	outerHeaderNumber uint16
-	// visitNumber is 0 unless the packet arrived with the compact mark. isInterchangeable is then set if the record may be that
-	// of an equal packet with another ID, so that its flowCount is no anchor. With isUnattributed, summaries leave the record out.
-	visitNumber                       mark.PacketID
-	isInterchangeable, isUnattributed bool
+	// visitNumber is 0 unless the packet arrived with the compact mark.
+	visitNumber mark.PacketID
+	attribution attribution
+	// hopLimit is that of the logged event.
+	hopLimit uint8
 }
+
+// attribution is how surely the record of a visit belongs to its packet ID. It is 0 if that is certain.
+type attribution uint8
+
+const (
+	// interchangeablePacket: it may be that of an equal packet with another ID, so that its flowCount is no anchor.
+	interchangeablePacket attribution = iota + 1
+	// unknownPacket: summaries leave it out.
+	unknownPacket
+)
 
 // recordRun is records of one epoch with consecutive sequence numbers. Records stay in the order of arrival, and are
 // sorted by packet only while the log is summarized: a list for each packet took twice the memory.
@@ -104,10 +115,10 @@ func (l *Log) sortByPacket() *packetTable {
 	})
 	for _, run := range l.runs {
 		for _, stored := range run.records {
-			if stored.isUnattributed {
+			if stored.attribution == unknownPacket {
 				continue
 			}
-			if stored.isInterchangeable {
+			if stored.attribution == interchangeablePacket {
 				stored.counterNumber = 0
 			}
 			eventIndex := l.traits[stored.eventIndex].promptIndex

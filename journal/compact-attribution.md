@@ -1,0 +1,49 @@
+# Which leave a compact arrival is of
+
+## Problem
+
+A visit joined the nearest leave with its fingerprint, for good, as soon as both records were there. In 150,000 schedules with `--compact-links --seed 7000001`, 111 failed, two with a wrong site.
+The saved schedules had a link that was named across a restart, and packets that passed for equal lost ones. Each was a join that the evidence did not force.
+
+## Causes and fixes
+
+| cause | how it showed | fix |
+|---|---|---|
+| The arrival was of an equal packet whose leave was not known yet, or of another trace after the sender's restart | Seed 7127939; `dead-link-named-across-a-restart` | An arrival that the clocks can tell from its leave waits for the sender's watermark, in that epoch. Until then the visit and all after it are left out, and the leave cannot count as lost |
+| One of two equal marks was stripped, the other's arrival was matched to it, and the ring was asked only about the time of the second | Seed 7056530, a healthy link | The query covers every equal leave that may have vanished instead: to the last, and back to where causality divides the matching |
+| A duplicate was matched to a later leave | A lost packet was delivered | No arrival precedes the visit of its leave. The matching is the largest that this allows, and of those the nearest in time |
+| Turns of a loop have one fingerprint | Losses at another turn; seeds 7079236 and 7136921 | Records with the compact mark have the inner hop limit, and only equal limits are matched |
+| A false mark on a flow that only another trace claims was in neither the ring's count nor the counters | A script named a healthy link in 4 of 4 seeds. No campaign had | Rings flag every compact arrival, and a query for a 16-byte mark includes them. Counters report them separately |
+| True marks from before the claim counted as unmarked | An untrue `mark_lost` in loops | The same flag |
+| The two ends of a link counted false marks differently | An untrue `sample_incomplete` for wildcards | Both ends include the compact marks |
+| A sender was released while a later hop still had visits, and the next driver had no leaves | Unattached records in five shrunk schedules | No hop is released until all on the path have reported, and 13 s later with a second driver. Batch traces beside a dead switch are exempt |
+
+A prompt arrival needs no watermark, so an ordinary trace waits for nothing more. The ambiguous packets are kept in a set, because attributing all of them took 10% of a collector's time in `zone-loss`.
+
+## What failed
+
+| guess | how it showed |
+|---|---|
+| A loop can be followed turn by turn from order and time alone ([the code](experiments/loop-matching.patch)) | It fixed every loop of one packet. With retransmissions and loss or jitter, 12 of 3,000 scripted schedules still had a wrong turn. Its first version matched one link of a loop twice, and named a healthy link in seed 7007204. With the hop limit none of 6,000 had one, so it was deleted. A cycle with one hop limit is now inconclusive |
+| A backward greedy pass finds the nearest order-preserving matching | Of two arrivals that were nearest to one leave, it pushed the first a second back, although the next leave was free |
+| False marks in a loop are outside the assumptions, so the generator may omit them | The hop limit fixed them, and the generator is as it was |
+
+## What the checker got wrong
+
+- A link that loses a packet and duplicates an equal one 4 ms earlier gives both ends, and the tenant, the bytes of a healthy link. The duplicate now stands for the packet, if the same link did both.
+- A 16-byte mark that is replaced by a false compact one is a lost mark.
+- A hop that sends one copy and drops another has the records of a mirror, for which the manual gives `delivered_elsewhere`.
+
+## A reboot after a late migration
+
+One case of the test of `sample_end` had given `no_loss`. A sweep of 360 reboots of the new host, at either end, showed why. The direction whose period ended before the reboot is `no_loss`, which is true of that period.
+The trace was `no_loss` only if the reboot followed its verdict. `TestRebootOfTheNewHostWithholdsNoLoss` keeps that.
+
+## Competing traces
+
+Behind the compact mark, the last hop's count of deliveries includes the marks of other traces, so a 30% loss showed no deficit, and the standbys of a large group never counted. With four traces, 2 of 24 named the link.
+A competing trace now starts the rounds: 18 of 24. In 1,500 schedules of `competing_traces` the conclusive share went from 68.11% to 68.06%.
+
+## Left open
+
+Fingerprints are not stored. If the collector crashes and the sender has lost its records too, nobody can join the later hops' visits, and they are not attached.
