@@ -247,12 +247,17 @@ func (h *Hooks) Attach(index int, role Role) (*Interface, error) {
 	if err := h.tables.interfaces.Put(uint32(index), role); err != nil {
 		return nil, fmt.Errorf("add to the table of %d interfaces: %w", maxInterfaceCount, err)
 	}
+	attach := bpf.Attach
+	if role == SplitterOutput {
+		// The programs of a killed agent end one by one. This one must return each segment that the Underlay's still redirects.
+		attach = bpf.AttachPersistently
+	}
 	// An ingress qdisc excludes only a filter at the egress, so that is tried before anything changes.
 	for _, direction := range []bpf.Direction{bpf.Egress, bpf.Ingress} {
 		if h.programs[role][direction] == nil {
 			continue
 		}
-		attachment, err := bpf.Attach(h.programs[role][direction], index, direction)
+		attachment, err := attach(h.programs[role][direction], index, direction)
 		if err != nil {
 			attached.Close()
 			return nil, err
