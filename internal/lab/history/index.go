@@ -69,6 +69,7 @@ func NewIndex(h *History) *Index {
 	for _, hop := range h.Ledger.Hops {
 		index.hops[hop.Tag] = append(index.hops[hop.Tag], hop)
 	}
+	delete(index.hops, 0) // They concern no trace, and every switch may have one. A refused trace has that tag.
 	for _, counts := range h.Ledger.Flows {
 		index.flowCounts[counts.FlowID] = append(index.flowCounts[counts.FlowID], counts)
 	}
