@@ -92,6 +92,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [trace-log](trace-log.md) | A batch is one key, which every controller replays into a table | 5,000 traces a second instead of under 2,000, at half the CPU time |
 | [one-writer](one-writer.md) | The leader joins the batches and heartbeats of one tick into one proposal | 60 proposals a second instead of 145, and 16% less CPU time with three smaller changes. The goal of 3 ms a trace is missed |
 | [controller-heap](controller-heap.md) | Active traces stay encoded, and the heap is sized by the work of a collection | A decided trace is 11 objects instead of 84, and the peak memory 23% lower. The CPU time at a fifth of the load is unchanged, and the goal of 3 ms a trace is missed |
+| [controller-floor](controller-floor.md) | Huge pages, partial decoding and ticks of 20 ms; no gating of reads at the ticks | 7% less CPU time and 6% less memory. The goals of 2.7 ms and 1,000 MiB are missed: the log and single API calls alone take 2.7 ms |
 | [webhooks](webhooks.md) | How do verdicts reach a ticket system across crashes? | A stored cursor of the verdict stream, which is also a lease |
 | [bulk-api](bulk-api.md) | A stream of verdicts whose cursor is a revision and an archive position | It resumes at any controller, at least once, and stores nothing |
 | [controller-cpu](controller-cpu.md) | Pace the batches, and read locally | 2.45 to 1.06 cores, for 22 ms of acknowledgement p99. control-plane-cost and trace-log shorten the interval |
