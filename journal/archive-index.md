@@ -89,3 +89,36 @@ The random filters and the 2% of late traces were added to the benchmark after t
 
 What is left of the archive's 0.29 ms a trace on three controllers: summaries 0.08, indexing 0.07, writing and sending segments 0.06, compression 0.04. Evidence is decompressed from etcd and compressed again; storing its
 frames as they are would save most of the compression, for an estimated 14% more disk. A whole retention of the required load is 570 million traces, 28 times what was measured: incidents over all of it would take seconds.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Performance (archive.md)
+
+This reads 20 million skewed traces while 5,000 a second are submitted and archived. One process is the controller, its etcd and the load, on 8 cores of an AMD EPYC VM with the files in its page cache;
+calls bypass HTTP. The ranges are over six runs with fresh seeds: three with traces of 29 days, and three with `-archived-period 4000s`.
+
+| read | p50, ms | p99, ms | target for p99 |
+|---|---|---|---|
+| By ID, with evidence | 0.2 to 0.4 | 1.2 to 4.4 | 50 |
+| By idempotency key | 0.2 | 0.7 to 1.6 | 50 |
+| List of 50 without a filter, or a deep page | 0.4 to 2.8 | 2.5 to 9.3 | 50 |
+| By `vm`, `tenant`, `note`, or `since` and `until` | 4.8 to 9.6 | 9.9 to 21 | 50 |
+| By one to five random filters | 4.1 to 6.7 | 18 to 26 | 50 |
+| By four dense filters that no trace matches together | 12 to 15 | 19 to 28 | 50 |
+| Incidents of a random period, with millions of distinct sites | 112 to 170 | 206 to 269 | 1,000 |
+| Incidents of the whole archive (the second slowest of 7) | 214 to 276 | 220 to 286 | 1,000 |
+
+| | |
+|---|---|
+| Traces that wait for a segment | Under a second's worth at the end of those runs, and of one of 4 minutes with a million archived |
+| Restart of the archive | 0.1 to 0.3 s with 20 million traces, and 0.1 to 0.2 s with 2 million |
+| Rebuild of an index of 20 million traces | 6 minutes, beside the writer of their segments |
+| CPU of three controllers for the archive, at 310 traces/s of 20 packets over six hops | 0.29 ms a trace, without garbage collection |
+| Their memory in all, in that run of 90 s | 602 MiB, of which the archive's live heap is 10 |
+| `hoptrace-lab run retention` and `retention-bucket` | 36,000 traces each, all gates zero |
+| 37 power losses in 190 s, 14 of them of all controllers, on separate VMs with 1,000 IOPS | 21,000 traces, all gates zero |
+
+Reads from a bucket add its round trips, of which a list makes 16 at a time, and returns a short page after about 2.5 s. Reads from a bucket or a cold disk, and larger archives, have not been measured. The time for incidents
+grows with the losses in the period, and that for dense filters with the archive.

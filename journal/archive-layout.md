@@ -114,3 +114,87 @@ all files of the log. It does not see a changed byte in a page's overflow count 
 
 With the index of runs and the log of batches, `retention` and `retention-bucket` passed again, and so did 21,000 traces under 37 real power losses at random times. No index had to be rebuilt after one. Which step
 each loss hit was not recorded; `TestNoCrashLosesOrChangesATrace` stops at each. The appender now keeps up with 5,000 traces a second: 754 were waiting after 258 s and 1.28 million traces.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### The archive (archive.md)
+
+etcd holds running traces. About two seconds after a trace's attachment has finished, it moves to the archive, where it stays for `--retention` (30 days).
+Nothing is removed sooner. Every read works the same for both places.
+
+Give every controller the same values. A trace's age is time that the controllers have measured, so no wrong wall clock shortens the retention. Time in which no controller runs counts only if the archiving controller returns without a reboot. The time between a backup
+and its restore does not count. An expired ID is `not_found`, with a message that says so, and its idempotency key is free again.
+
+### Where the traces are (archive.md)
+
+| In `--data-directory` | Content | If it is lost |
+|---|---|---|
+| `archive/segments` | Immutable files of finished traces, unless they are in a bucket. Every controller has all of them | Fetched from the others |
+| `archive/index` | This controller's index | Rebuilt from the segments |
+
+With a bucket, the controllers need to put, get, list and delete objects under the prefix. In a versioned bucket they erase every version of a removed segment, for which they also need `s3:ListBucketVersions`
+and `s3:DeleteObjectVersion`; without those, or under an object lock, they log the failure and the data outlasts `--retention`. Give each cluster its own prefix, and let no lifecycle rule expire current objects. A private
+certificate authority goes into the system's store or `SSL_CERT_FILE`. The credentials are read at the start. To move an archive into a bucket, stop all controllers and start them with the flags; they
+upload their segments, and delete each once all of it is intact in the bucket. Meanwhile they read each other's disks, and one with a new disk is not ready. With an external etcd that needs
+`--initial-cluster`, so keep it until the move is done. To move an archive back, use a backup.
+
+The manifest records the bucket. A controller that has another `--archive-url`, or none, answers `unavailable` for the segments that it cannot find, and names the bucket. It stores nothing in a
+new bucket that has none of the segments. To change the URL, stop all controllers, copy the objects, and start them with the new one. Keep the old bucket until
+`hoptrace status` shows no missing segments, and copy again if it shows some. If the bucket is lost, create an empty one at the same URL, or restore a backup into a new cluster.
+
+### Segments from before a restore (archive.md)
+
+A restore that fails removes its segments. If its controller crashes, the next restore into the same store does, unless the backup had been verified. Otherwise they stay; to free their space, delete the files that are newer than that attempt's start.
+A restore writes a new archive, so allow space for two; `hoptrace status` shows the size of the old segments. Each is deleted when `--retention` has passed both for its newest trace and since the cluster first restored or archived
+a trace, and its evidence likewise after `--evidence-retention`. To free the space sooner, check the restore and then delete the segments whose names do not start like those of the newest files.
+
+### Segments from before a rollback (archive.md)
+
+After vouching for an old disk, the manifest lacks the later segments, and may list some that have since been merged. A listed segment is rebuilt from the merged file when it is first read.
+A file with a trace that the cluster does not have is kept for `--retention`. To get those traces back, take a backup and restore it. New traces do not get their IDs.
+
+### Sizing (archive.md)
+
+A trace of 300 packets over six hops takes about 1.3 KB in a segment, or 1.8 KB with replies, and about 0.2 KB in each index. 220 traces a second for 30 days are about 1 TB
+on each controller, or 120 GB with a bucket. The manifest in etcd has an entry for each 64 to 192 MiB. `hoptrace status` shows the size, and the days until each disk is full at
+the growth of the last 24 hours, less what expires in the next.
+
+### Failures (archive.md)
+
+| Failure | Effect | What to do |
+|---|---|---|
+| The controller that archives stops | Another takes over within 5 s | Nothing |
+| One disk is lost, old or corrupt (`HoptraceArchiveCopiesMissing` after 15 minutes) | The controller fetches what it lacks, and is not ready until it has it. Meanwhile it serves from the others' copies. Every read verifies checksums, and so does a scan of all copies at each start and every 6 hours, at 16 MiB/s | Nothing |
+| An index is lost or corrupt | The controller is not ready, and answers `unavailable` to submissions and to reads of the archive, until it has rebuilt it | Nothing |
+| The bucket, or a majority of the controllers, cannot store a segment (`HoptraceArchiveStalled`) | Finished traces stay in etcd. At 85% of its quota new traces are refused, and acknowledged ones finish. While a bucket is down, archived traces cannot be read | `hoptrace status` shows the error |
+| A proxy answers for the bucket, or a controller that may have a copy does not answer | Reads are `unavailable`. A copy counts as missing or corrupt only if every controller says so, and the bucket's own listing agrees | Repair the proxy, or start the controller |
+| The bucket loses or truncates an object | The archiver compares the bucket's listing with the manifest about once a minute, and reports the segment as lost. Corruption that keeps an object's size is found only by a read, such as a backup's | As in the next row |
+| No copy of a block is intact (`HoptraceArchiveSegmentLost`) | Its traces are `data_loss`. Lists leave them out, and say so. A backup is incomplete, and replaces no file | Copy the file that the log names into `archive/segments` or the bucket, from any older copy. It is found within 30 s |
+| An index is rebuilt while a block is lost | It waits for a minute, and then does without those traces, so incidents are incomplete too. That controller cannot tell whether an idempotency key is theirs: it answers `unavailable` to a key that it does not know, unless `earlier_attempts` is `none_accepted` | Copy the file back. If no copy exists and no controller has its earlier index, restore an incomplete backup, or submit without keys until the segment expires |
+| No copy of a trace's request in etcd is intact | The trace is `data_loss`, and lists say that they are incomplete. Its idempotency key is unknown, with the effect of the previous row | Submit without keys until the trace expires |
+
+`hoptrace member remove` refuses to remove a running controller while another is still fetching segments, or while it is uploading its own. One that lacks segments itself can be removed while another has them all.
+
+### How it works (archive.md)
+
+The archive is a log: each trace gets a **position**, which never changes. A **segment** is a file with a range of positions, in Zstandard blocks of 32 KiB that each have a checksum.
+etcd has the **manifest**, which lists the segments, and the **removed position**.
+
+1. Once a second, one controller packs the finished traces into a segment.
+2. It stores the segment in the bucket, or waits until a majority of the controllers has synced it.
+3. It adds the segment to the manifest, by a compare-and-swap.
+4. Every controller adds the traces to its index.
+5. A second later, one transaction removes the traces from etcd and raises the removed position. etcd's history is compacted as these add up.
+
+A trace is in etcd unless its position is below the removed one. A controller therefore says "not found" only if its index reaches that position, and a submission is committed only
+if that position is still within the index in which its idempotency key was looked up. A crash repeats a step, and two controllers that archive at once only waste work.
+
+Small segments are merged, one that spans too much for a shortened retention is split, and evidence expires by a rewrite of its segment. None of this moves a position, or touches an index. A file is deleted only when no later manifest can list it, and the controller has seen it
+leave the manifest or has found each of its traces in the archive, or expired.
+
+An index is a list of **runs**: immutable files with checksummed pages, of which one is added for each segment, and several are merged as they accumulate. A run numbers its traces
+in order of ID and has a bitmap or a list of them for each filter value, so any combination of filters is an intersection. For incidents it has its losses sorted by site and by tenant, and their counts.
+Runs are read through the page cache, and deleted when all their traces have expired. Traces in etcd are filtered from summaries in memory. A list waits for a quorum round; a read of one archived trace
+needs only a quorum in the last 1.4 s.

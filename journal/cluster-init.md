@@ -35,3 +35,20 @@ A sole controller still forms its cluster by itself, because that is the evaluat
 ## Cost
 
 One more command at the first start and before a restore. Five controllers that all stop need the fifth, or a vouch. A cluster that has shrunk to one must drop the others from `--initial-cluster`.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Changing the cluster (operations.md)
+
+| Task | Steps |
+|---|---|
+| Remove a controller | `hoptrace member remove NAME`, then stop its service. If it is down, disable the service before its host starts again. If only one remains, drop the others from its `initial-cluster`. A removal that would break the quorum is refused, and so is that of a running controller while another is fetching the archive. |
+| Replace a disk or machine, at the same name and address | Start it with an empty data directory. Replace the next once its `/readyz` answers `ok`, which it does when it has fetched and indexed the archive. |
+| Upgrade or restart | One controller at a time, each until its `/readyz` answers `ok`, and only while all the others run: `systemctl restart hoptrace-controller && curl -f --retry 60 --retry-delay 1 --retry-all-errors 127.0.0.1:7480/readyz` |
+| Upgrade from an earlier release | Follow the changelog: controllers first. Once all are upgraded, the way back is a backup |
+
+A running collector learns of added controllers within seconds. Each advertises the port of `--store-address` on its own host, or
+`--store-advertise-address`. To start, a collector needs one live entry in `store-endpoints`, so keep that list current, and
+`HOPTRACE_SERVER` on clients. On SIGTERM a controller gives requests one second and hands over the store's leadership.

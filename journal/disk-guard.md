@@ -80,3 +80,53 @@ alternately, took 0.98-1.49 s before and 0.57-0.90 s after. SIGKILL keeps the pa
   incomplete, so the disk is replaced. My first model expected it to be usable.
 - Writes never resumed after the quota was exhausted, although the keys had been deleted and compacted. etcd counts freed pages as used until the next
   write, and under the alarm there is none. Under the alarm a member is now defragmented once after each compaction, whatever its counters say.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Failures (operations.md)
+
+| Failure | Effect | What to do |
+|---|---|---|
+| A collector is killed, paused, cut off or stuck | Another takes over its traces after 0.3 s if its connections close, 1.3 s if it is silent and 5.5 s if its event loop is stuck. One whose reports do not reach its controller changes to another after 5 s. It may pass a trace's deadline by 5 s to fetch its records | Restart it |
+| No collector runs (`HoptraceNoCollector`) | Traces are acknowledged, and get their verdict when one starts. A trace whose deadline has passed before it began marking ends as `inconclusive` (`tracer_unavailable`) | Start one |
+| Traces have no verdict a minute after their deadline (`HoptraceTracesOverdue`) | Their callers wait | `hoptrace status` shows whether collectors run. If they do, look for refused commits in the controllers' logs, or add collectors |
+| A controller refuses commits (`HoptraceCommitsRefused`) | The trace ends `inconclusive`, or is tried again every 30 s | The log names the collector and the cause. Run the same release on collectors and controllers |
+| A controller's database differs from the majority's (`HoptraceStoreCorrupt`) | A controller compares its keys with the others at each start, and copies their database if it differs. It also does so when a checksum fails, and the leader compares hashes every minute; the controller then stops itself, and is repaired at its next start. One flipped bit is corrected at the start even in a cluster of one | Check its disk and memory. If no majority agrees, requests wait until all controllers run |
+| The store exceeds its quota and the headroom above it (`HoptraceStoreOutOfSpace`) | Nothing can be written, and collectors are not ready | Raise `--store-quota-bytes`. The alarm is cleared once space has been reclaimed |
+| A controller is killed, paused or cut off (`HoptraceNodeDown`) | Clients use another; if it was the leader, writes wait for an election of 0.5 to 1 s | Restart it. Until then, restart no other |
+| A majority of controllers is down (`HoptraceNoControllerReady`) | No traces, reads or verdicts; nothing is lost | Start all of them |
+| Power loss of all | The cluster resumes when all are back | Vouch if one cannot return |
+| A disk is empty, old, corrupt or unreadable | The controller checks its database and log at each start, and repairs them from the others before it votes or answers | Nothing. If etcd still crashes at each start, delete `member` in the data directory |
+| A controller stays not ready (`HoptraceNodeNotReady`) | `/readyz`, its log and its API errors say why | See the disk guard |
+| A majority of disks is lost | The controllers wait | Start empty ones under the same names and addresses, and vouch for one of them; it copies the surviving disk. Writes that the survivor had not received are lost, apart from archived traces |
+| A controller that was down during its removal runs while the cluster is formed anew for a restore | Until the restore has finished, it cannot be told from an added controller with the only data. While it runs, the others refuse API requests and collectors, or do not form the cluster. Their `/readyz` names it | Stop the controller that is named, and empty its data directory. Restart the others if they stay not ready. Do not vouch: that adopts its old disk |
+| A disk is nearly full | See full disks. If something else fills it completely, that controller exits, and systemd restarts it | Free space |
+| A disk is slow (`HoptraceStoreDiskSlow`, `HoptraceFrequentElections`) | A leader whose writes take over 50 ms, and four times as long as a majority's, is replaced within 5 s. Requests to that controller stay slow | Replace the disk |
+| A collector gets under 15% of a core | It is not ready, and the others take its traces within 5 s unless they are slow too. `hoptrace status` says so | Give it CPU time; it returns after about 10 s |
+| A controller loses its large packets, as behind an MTU black hole | It is not ready. If it is the leader, it is replaced within 5 s | Repair the path |
+| The store nears its quota (`HoptraceStoreNearQuota`) | The archive has stalled, or running traces and the inventory fill it. New traces are refused at 85%. Above that, late records and large verdicts wait for space | Repair the archive, or raise `--store-quota-bytes` |
+| Traces are refused (`HoptraceTracesRefused`) | Callers get `resource_exhausted` and a retry delay | The message names the limit; raise it or add collectors. If submissions are waiting for the store, the controllers are at their knee or their disks are slow |
+| Many verdicts are inconclusive (`HoptraceManyInconclusiveVerdicts`) | | `hoptrace list --outcome inconclusive`; verdicts gives the next step for each reason |
+| A certificate expires (`HoptraceCertificateExpiresSoon`) | New connections of that node fail | Renew it |
+| A wall clock steps, or is wrong at a start | No verdict becomes wrong. No trace expires early. A collector's clock, or that of one controller of three, moves no deadline. If a majority is wrong, deadlines move by the error only for the traces that run while a controller starts. Certificates are valid from 24 hours before they were issued | Fix the clock |
+
+### The disk guard (operations.md)
+
+Plain etcd loses acknowledged writes when a member returns with an empty or old disk and votes. A controller cannot tell an old disk
+from an intact one, so at every start it first copies what it lacks, log entries or the whole database, from one of:
+
+- any member that commits a new entry without it, when there is a leader;
+- otherwise, the member with the newest log among **both others of three, or three others of five**, which must have data.
+
+Four of five wait for the fifth unless three of them run, because disks that were rolled back together equal those after a power loss.
+
+A controller whose disk names no other voter listens for 2 s. If its `initial-cluster` names another controller, or one calls it as a member of its cluster, it waits until that one answers.
+A controller that knows of its removal records it in `member/removed`. Its disk is not adopted by controllers with empty disks, and does not stop a new cluster.
+
+The price: with one of three controllers down, a second one that restarts waits, and the cluster is unavailable until the first
+returns. Five controllers stay available in that case; once they have all stopped, they need all five. Remove a controller that will stay down, while the other two run.
+
+The guard needs one current disk among those that acknowledged a write: never roll back a majority together, and never resume a controller from a memory snapshot.
+Files that it replaces are kept in `member.replaced` in the data directory, and can be deleted.

@@ -42,3 +42,38 @@ killed halfway. One run, at a load average of 100 on 32 cores.
 | Its memory at the end | 49, 57 MiB | 148, 132 MiB |
 
 A fleet that starts in the same second was not tried: the test machine allows 20,000 descriptors for a process.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Rules (enrolment.md)
+
+| | |
+|---|---|
+| Join token | For one switch of the inventory; one hour by default, 7 days at most. It admits one key, which may use it again |
+| Certificate | Lasts `--switch-certificate-validity` (90 days). The switch renews it after half of that, and keeps its key |
+| Check-in | At every start, and then every 12 to 24 hours, or 16 to 32 times in a shorter lifetime. Failures are retried after 1 s to 5 minutes |
+| Revocations | A switch copies those of the controllers' `ca.pem` to the file `revoked-keys` in its directory, and keeps them until you delete that file. It asks at its start and every 2 s, or every 5 ms times the number of switches if that is longer, up to 5 minutes |
+| Start | With a valid certificate, the agent does not wait for a controller. Without one it waits, and exits if a controller refuses it |
+| One key for a switch | A key replaces another only with a token or a certificate that was issued after the other was first seen. The replaced key cannot renew |
+| Enrolment authority | Its name constraints allow only agents. With its key, a thief can pose as any switch, but not as a controller or a collector |
+
+The store keeps each switch's key hash and reported expiry. So does a backup. For a switch of which a restored backup has none, the key with the later certificate wins once it checks in.
+A key may have been replaced after the backup, so after a restore a renewal waits for two check-in intervals, unless the certificate would expire.
+With `--require-join-after-restore` on every controller before the restore, no certificate is renewed and no earlier token is accepted. Give each switch a token from `enrolment token --unenrolled`; its agent needs no restart.
+
+### Expiry and repair (enrolment.md)
+
+`hoptrace enrolment list [SWITCH...]` shows what each switch has reported, the earliest expiry first. A switch reports a certificate only after it has stored it.
+`HoptraceSwitchCertificateExpiresSoon` fires 30 days before the first expiry, from a gauge that is refreshed every 5 minutes.
+
+| Situation | What to do |
+|---|---|
+| It is retired | Remove it from the inventory. It can no longer renew, and leaves the list. If its ID returns, `--unenrolled` includes it, and the old key is accepted only if the agent's address is the same as before |
+
+### Performance (enrolment.md)
+
+Three controllers enrolled 40,600 switches in 138 s, with one of them killed halfway. Each of the others used about 2 minutes of CPU and 150 MiB. Creating the tokens
+took 2.5 s, and `enrolment list` 1.6 s. Measured once with `go test ./internal/cli/daemon -run FleetEnrols -v -switch-count 40600`, 256 switches at a time, on a shared 32-core
+AMD EPYC VM at a load average of 100.

@@ -45,3 +45,20 @@ with common abbreviations, are that field's. The first rule alone would refuse `
 A first column of remarks exposed an older fault: a row that starts with `#4711` was skipped as a comment, with a first column `note` too. Comments are off in such files.
 
 About 200 variants of four sample files (encodings, separators, titles, number formats) gave no silent misreading. Title rows and decimal commas are refused with the line and the value.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Files (inventory.md)
+
+- Entries and columns may come in any order, and unused columns may be left out. So may `kind`. A later CSV header that
+  starts with `kind` applies to the rows after it, so files can be concatenated.
+- The encoding is UTF-8, or UTF-16 with a byte order mark. Lines end with LF, CRLF or CR. Blank lines, empty rows and
+  lines that start with `#` are skipped. A spreadsheet's error value, such as `#N/A`, `#N/D` or `#REF!`, is an error in any cell of a CSV file. So is a line
+  that starts with `#` and no space, and has as many cells as the header, because it may be a row.
+- The CSV separator is a comma, semicolon, tab or `|`. Items of a list are separated by spaces, `,`, `;` or `|`.
+- Field names match in any letter case, with or without spaces, hyphens and underscores.
+- An extra column or key, such as `Remarks`, is ignored with a notice. It is an error if it resembles a field that the file lacks, by spelling
+  (`adresses`) or by its words (`Public IP`). If the first column is an extra one, a row that starts with `#` is not a comment.
+- In CSV, an apostrophe before `=`, `+`, `-`, `@` or `#` at the start of a cell is removed. An export adds it, so that a spreadsheet shows such a name as text.

@@ -42,3 +42,13 @@ The three changes were measured together. With fewer than four cores for the cli
 
 Duplicate NICs were found by a 64-bit hash with a random seed instead of by name, to save memory on both sides. That could
 [refuse a valid import](bugs/import-false-duplicate.md), so names are compared again.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Entries (inventory.md)
+
+Names are case-sensitive, printable UTF-8 of up to 255 bytes. A list holds up to 64 addresses or 1,024 switches. An
+inventory holds up to 20 million entries and 2 GiB, with about 3 million switches and networks (256 MiB, at 64 bytes for each plus its ID).
+A line or row of a file has at most 1 MiB.

@@ -16,3 +16,19 @@ OVN's gateway chassis do not take over each other's tunnel addresses: the sender
 Groups that overlap are joined, and beyond 16 chassis they get no name, so that a trace asks only the gateways of its own network.
 
 The simulation of a packet from the provider bridge's interface used that interface's port number on `br-int`. It now starts at the provider bridge.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Sources (inventory.md)
+
+An import replaces only the entries of the sources that it has, so several OVNs and files can share the inventory. `--source` names the source of the entries that state none.
+By default a file has the source without a name, and an OVN has one that is derived from its southbound database. An import must itself contain the switches and networks that it refers to.
+
+| situation | result |
+|---|---|
+| An imported entry has the name of another source's | It replaces that, but a named source's only with `--allow-removal` |
+| An update states no source | The entry keeps its own, and its next import replaces it |
+| Another source is updated during an import | The update is kept |
+| `hoptrace inventory remove source NAME` | Removes all entries of a source |

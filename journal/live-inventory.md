@@ -51,3 +51,61 @@ At 200 updates a second it was 39 and 139 ms.
 
 A migration still rewrites its bucket: 4 KB and about 0.3 ms for 60 bytes, and more in a larger fleet. A small key of pending edits beside each bucket would cut that about fivefold. It needs a new stored format, because 0.3.0 would read a stale bucket.
 Imports still write the records of addresses by switch, which double the buckets that a new NIC rewrites.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Changes (inventory.md)
+
+| | import | update |
+|---|---|---|
+| Method | `ImportInventory`, a client stream that commits when it is closed normally | `UpdateInventory`, which removes and then puts |
+| Size | Everything, within 15 minutes | Up to 100 entries |
+| Concurrency | One at a time on a controller. The last to finish wins, and replaces its source's updates made meanwhile. Its removals are checked against the import that it replaces. | Applied one after another, by the store's leader; concurrent ones share a write and fail independently. Beyond about 3,000 waiting, they get `unavailable`. With `expected_nics` it gives `aborted` if one of them has changed; `update nic` then reads the NIC again. |
+
+An import or export fails with `unavailable` after about 9 s without a quorum.
+
+An import is refused if it would remove more than 10% of its sources' switches, networks or NICs, as a truncated file or another cluster's would. The
+removal of one entry is refused only if none of its kind would be left. `--allow-removal` (`allow_removal`) confirms it. `--dry-run` (`dry_run_entries`) stores nothing, prints
+the added, changed and removed entries of each kind, and fails if the import would. The controller keeps all but 64 MiB of an import in a temporary file in `$TMPDIR`.
+
+An export has one version of the inventory, in a fixed but unsorted order, and replaces its file only when it is complete. Importing it gives the same
+inventory, unless an update has removed a switch or network that another entry still names. Imports, updates and exports are in the audit log.
+
+Both kinds of change are atomic, and traces keep running. A trace that is submitted through another controller within the replication delay
+after a change may be resolved against the earlier entries; a refusal never is. Removing a switch or network does not
+remove the NICs that refer to it: a trace of such a NIC is refused. So is one from outside into a network that lists a removed gateway. Other traces ignore a removed router or gateway.
+
+### Performance (inventory.md)
+
+3 million VMs, 100,000 networks and 40,600 switches take 99 MiB of the store, and up to 23 MiB more if a controller of 0.3.0 could return at the time of the import. An import needs that space again until the
+replaced version has been compacted.
+
+Measured with `go test ./internal/controller -run '^$' -bench Fleet -benchtime 1x` on 8 cores of a shared AMD EPYC machine, with
+the client, the controller and one etcd member in one process, while 170 traces a second were submitted:
+
+| operation | time | acknowledgement p99 meanwhile |
+|---|---|---|
+| Import from CSV | 11 s | 59 ms |
+| Import from JSON Lines | 12 s | 58 ms |
+| Update of one NIC | 3 to 4 ms | 44 ms |
+
+An update rewrites the buckets of its entries, about 4 KB for a migration among 3 million VMs, and that stays in the store until the next compaction. While a controller of 0.3.0 may return, it is five times as much:
+until every member has run 0.4.0, or for the first hour with an external etcd. Three controllers, three collectors and the client on 2 shared cores apply 1,000 NIC and 50 switch updates a second, with 1.3 cores for the controllers:
+
+| round trip between controllers | update p50, p99 | acknowledgement p99 of traces, and without updates |
+|---|---|---|
+| None | 44 ms, 160 to 250 ms | 110 to 200 ms, 20 ms |
+| 30 ms | 240 to 280 ms, 450 to 480 ms | 210 to 250 ms, 110 ms |
+
+Through the command line, on the first machine at a load average of 80, an import or a dry run takes 14 to 19 s and an export 10 to 12 s; with 300 VMs each takes 0.1 to 0.2 s. Refusing 21 million
+NICs takes 320 MiB on the controller. The client keeps every NIC's name in memory.
+
+Finding a NIC by its address, with `go test ./internal/controller -run '^$' -bench AddressLookup -cpu 4`:
+
+| address | time |
+|---|---|
+| Public, or private with its network | 0.2 ms |
+| Private, with a tenant that has 2 networks | 0.3 ms. A controller's first, and the first after an import, also read all networks |
+| Private, with a tenant that has 2,000 networks | 38 ms |

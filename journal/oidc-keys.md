@@ -22,3 +22,19 @@ delay them by 5 s at a time.
 The library still checks the signature, the issuer and the times. The signature is thus verified twice, once to select the key; that was not optimized.
 
 `--oidc-trusted-audience` and `--oidc-trusted-party` are separate, because trusting a service as a second recipient does not mean that it may present tokens.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### OIDC (access.md)
+
+The rules for `aud` and `azp` are those of OpenID Connect Core 1.0, section 3.1.3.7.
+
+With Entra ID, set `--oidc-name-claim oid`. Above 200 groups it omits the claim `groups`, and the token is refused with that reason; use application roles and `--oidc-role-claim roles`.
+
+| Event at the provider | Effect |
+|---|---|
+| A key is added | The first token that uses it causes a fetch. A controller fetches at most 3 times at once and then every 5 s; a token that is newer than the last fetch gets `unavailable` meanwhile |
+| A key is withdrawn | Its tokens are refused within a minute |
+| The key endpoint fails | Known keys serve until `--oidc-max-key-age` after the last fetch. Other tokens get `unavailable`, and the controller logs the cause |

@@ -103,3 +103,94 @@ The earlier `clock_uncertain` did not recur.
 A datapath flow that outputs to a tunnel holds the complete tunnel metadata as a constant, and has no action that copies an option from the packet. Two packets can therefore share a flow only if they leave with the same mark,
 which is the bug of [deleted flows](bugs/ovs-deleted-flows-share-marks.md). Each mark is distinct, so each needs a translation, and the user-space datapath does that in its forwarding thread. The delay of the packets behind it,
 80 to 300 µs, has no fix while the mark has an ID and the switch is unmodified. The rate limit of marks bounds it. This is argued from that bug's behavior, not measured separately.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Running the agent (open-vswitch.md)
+
+| flag | default | meaning |
+|---|---|---|
+| `--underlay-interface` | required | Every interface on which Geneve packets arrive or leave. Repeat it for the members of a bond. Arrivals on the other bridges' remaining ports are watched too, but a send there is a gap. |
+| `--peers-file` | required | A tunnel address and a switch ID on each line; `#` starts a comment. It is read again at each renewal. Losses next to an unlisted peer are inconclusive. |
+| `--record-file` | | A file on a tmpfs, such as `/run/hoptrace/records`, in which records outlive a restart of the agent. The unit sets it. |
+| `--metrics-address` | off | Serves the metrics, without TLS or authentication. |
+| `--enrolment-server`, `--join-token-file` | | Get and renew the certificate by enrolment. |
+| `--run-directory` | `/var/run/openvswitch` | Holds `db.sock` and the bridge's `.mgmt` socket. |
+| `--metadata-index` | 63 | The `tun_metadata` field for the mark, unless the bridge maps one already. |
+| `--failover-file`, `--shared-address` | | As for the Linux agent. |
+| `--min-underlay-mtu` | 1280 | The MTU that the underlay is known to have toward peers that answer no ICMP echo. |
+| `--arm-ahead` | true | One log rule for all traces. With false, each trace has two flows. |
+
+While the bridge is down or unsupported, the agent logs why, retries, and does not listen. Collectors then report the hop
+as unreachable.
+
+### The underlay's MTU (open-vswitch.md)
+
+The agent measures the MTU toward each peer as the Linux agent does. The output hook removes a mark that would take a packet above it, and the verdict is `mark_lost`.
+The limit leaves room for every option in the bridge's TLV map. It is `--min-underlay-mtu` for a peer that has not answered or to which the kernel has no route.
+With more than 256 peers, a path is first measured after a large marked packet, which loses its mark.
+
+Toward a peer that may have no room for the mark, the hook recirculates a marked packet once, and further copies lose their marks.
+If the bridge's flows can recirculate a packet more than twice, or in a loop, it removes every mark toward such a peer instead, and the agent logs that. It reads the flows for this when it connects, and at each renewal after such a packet.
+
+An agent that exits withdraws its measurements. Those of a killed one last for up to `--rule-timeout`.
+
+### Evidence (open-vswitch.md)
+
+Packet-in messages say what the pipeline did. Filtered packet sockets on the underlay interfaces show what really
+arrived and left, and one on the ports shows each frame that they send. Whatever the two do not establish together is a gap, and `records_incomplete` in a verdict.
+
+| situation | reported as |
+|---|---|
+| Output to a Geneve port, seen on the underlay | `leave` |
+| Output to a kernel device that was seen to send this frame, was up, counted no drop or backlog in itself or the interfaces below it, and has a sufficient MTU | `leave` |
+| Output to a VXLAN port, or to a path without room for the mark | `leave` without the mark, so `mark_lost` |
+| Deny hook | `acl_deny` with the cookie, the bridge, and the flow's table, priority and match as read within the last renewal period |
+| Arrival and nothing else, with no packet-in message lost, and every output of the bridge hooked | A drop at the hop, `unknown` |
+| Arrival and nothing else otherwise, or of a fragment or a duplicate. The agent logs a flow that lacks the hook. | Gap |
+| Seen on the underlay and not logged: a full socket buffer, a lost message, an expired rule, no arrival hook | Gap |
+| Output that is not confirmed: no neighbor entry, MTU exceeded, port down, an egress filter, patch port, a full buffer of the ports' socket | Gap |
+| Output to a port with a `clsact` qdisc or an nftables egress chain, which has sent an equal frame within 1 s | Gap |
+| An unmarked Geneve packet with the addresses of a traced flow | Its fingerprint. A full socket buffer, segmentation offload on the underlay or an unlisted interface makes that period incomplete. |
+| `ovs-vswitchd` is paused | No watermark until it has processed the waiting packets |
+| `ovs-vswitchd` or the agent restarts | A new epoch, so `hop_restarted` for packets without records. Earlier records are kept; across a restart of the agent, only with `--record-file`. |
+
+### Limits (open-vswitch.md)
+
+- Only the user-space datapath (`datapath_type=netdev`) on kernel interfaces, with Geneve on port 6081. The agent refuses
+  the kernel datapath, a DPDK or AF_XDP port on another bridge, and a bridge with a VXLAN-GPE port. Open vSwitch's own documentation calls the
+  user-space datapath without DPDK experimental.
+- Not OVN: its flows do not call the hooks, and `ovn-controller` deletes the agent's flows when it restarts.
+- No flow counters. A verdict's counts are absent at this hop and on its links.
+- The agent cannot tell a flood from a route. A next switch is named only if it is one of the network's routers or gateways, or has the destination.
+- Replies from a VM on Open vSwitch cannot be marked. The forward sample then gets the whole cap and decides the verdict,
+  which says so.
+- Probes end at this hop with a gap, since `ct(commit)` would create state for them. The switch discards their protocol type by itself. For a probe with Ethernet's, which switches of 0.3.0 send, the flows verify the checksum
+  first, with up to 770 of the 4,096 resubmits that a packet may take. From a restart of the switch until the agent has
+  connected, such a probe is forwarded like any packet.
+- Once the mark's option is mapped, the switch drops a packet that has another length under its class and type. The mapping outlives the agent; the commands below remove it.
+- Each marked packet is translated in the thread that forwards all packets, and so delays the packets behind it. While a
+  silent drop is traced, the agent also dumps the flows once in each renewal period.
+- A delivered packet has no mark, so the agent copies the start of every frame that the bridge sends to a kernel device.
+  It does the same on the underlay for the two addresses of each traced flow, or for its whole network if the flow has several.
+- At exit the agent removes its log rules. The flows that increment the hop index and end probes stay until the switch
+  restarts. To remove them, run `ovs-ofctl del-flows br-int cookie=0x686f707472616365/-1`, and then
+  `ovs-ofctl del-tlv-map br-int '{class=0xfff6,type=1,len=16}->tun_metadata63'`.
+- A controller must not delete the agent's flows. With the mapping and without them, Open vSwitch's flow cache gives later marked packets the mark of an
+  earlier one, also of another trace. The collector leaves such a packet ID unproven. A running agent restores them as soon as the switch reports the deletion.
+
+### Cost (open-vswitch.md)
+
+`go test ./internal/datapath/ovs -run '^$' -bench .`, as root, with `ct(commit)` in the pipeline, on a busy 32-core AMD EPYC VM.
+The ranges are of three runs.
+
+| case | CPU time of the forwarding thread for each packet |
+|---|---|
+| Unmarked, without the agent | 16.2 to 16.5 µs |
+| Unmarked, with the agent | 16.7 to 17.4 µs |
+| Marked and logged; all 16,000 were reported, at over 10,000 a second | 74 to 82 µs |
+| A probe, whose checksum the flows verify | 291 to 324 µs |
+
+Connecting, arming a trace of its own and getting a watermark take 22 ms together.

@@ -27,3 +27,29 @@ the packaged rules and their tests, and every metric that they name was exported
 | The manual issued an agent's certificate and never said where it goes | A step with links |
 | The example of `inventory update` named a switch that the example file lacks | Corrected |
 | The packaged manual's links into `proto/`, `internal/` and `journal/` have no target there | None |
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Deployment (operations.md)
+
+`packaging/build.sh [VERSION]` builds a Debian package and an archive for amd64 and arm64 into `dist/`. The package has both
+programs, the user `hoptrace`, systemd units, `/etc/hoptrace/{controller,collector}.yaml` and, in `/usr/share/hoptrace`, the alert rules, a Grafana dashboard and the Wireshark dissector.
+It never starts or restarts a service. Removing it stops them all, and `/var/lib/hoptrace` is kept after a purge too.
+
+   It waits up to `--timeout` (1 minute) for all controllers of `initial-cluster`, and changes nothing if one that answers has data. Never run it from a start script: empty disks do not
+   show whether a cluster is new, so the command is your statement that no other controller has its data. The same configuration serves every later start.
+   A controller whose `initial-cluster` names only itself needs no command. It is for evaluation, and adds no member.
+   The unit can write only `/var/lib/hoptrace`, so mount the data disk there. `journalctl -u hoptrace-controller` shows the log.
+   At the first start etcd may log `failed to update storage version` once; that needs no action.
+
+### Monitoring (operations.md)
+
+On `--metrics-address`, `/healthz` answers while the process runs, `/readyz` while the node reaches a quorum of the store (a collector through a controller), a collector's certificate has not expired, and a controller has its index, its copy of the archive and a path for large packets to the leader,
+and `/metrics` has the `hoptrace_*` metrics, etcd's and the Go runtime's. `--pprof` adds `/debug/pprof/`. Logs go to standard error as JSON
+lines (`--log-format text`, `--log-level debug`); administrative requests are logged with the caller's name.
+
+The playbook has the dashboard, and the first command for each alert.
+The alert rules expect every node in a Prometheus job whose name starts with `hoptrace`. The example configurations bind the metrics
+address to loopback; change that for a Prometheus on another machine.

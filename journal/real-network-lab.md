@@ -31,3 +31,39 @@ connection close within milliseconds and holds marking, so 1 marked packet is lo
 the sample. Those traces now have no expectation, and the gates judge them.
 
 The timer tracer gets no verdict of this scenario wrong, so the scenario shows adoption and not difficulty.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Truth (real-networks.md)
+
+Each guest and switch has a network namespace that ends with the run; the machine's own network does not change. All
+connections are open before the first fault and the first trace.
+
+The truth about packets comes from `tcpdump` at each switch and guest. A packet is identified by its IP ID and content,
+and a packet that enters a switch and never leaves is attributed to the fault injected there. The checker also needs the
+times of arming and of each report; for Open vSwitch and Linux a TLS proxy in front of the agent records them. The gate
+`unmarked_packets_lost_to_tracing` counts each packet, marked or not, that a guest received with other bytes than were
+sent, or never received although no fault was within 2 s of it. A fault of a Linux agent excuses no loss. A reply whose NAT session a restart had removed does not count, if its client has stopped or has sent nothing since. The summary says
+where and when the others vanished: a stall of the machine for several seconds overflows a switch's socket, and fails the gate too.
+
+The captures also give the count of all packets of each flow at each hop and link, against which the verdicts' flow counts and `no_loss` are
+judged.
+
+### Results (real-networks.md)
+
+On a 32-core AMD EPYC VM with a load of 40 to 240 from other work, with arming ahead:
+
+| | `linux`, 10 fresh seeds | `open-vswitch`, one seed |
+|---|---|---|
+| Traces | 71, of which 64 are answerable. The others cross a kill. | 62, of which 56 are answerable. The others cross the kill or end at the VXLAN peer. |
+| A wrong hop, link, rule or outcome | None | None |
+| Gates | All zero | All zero |
+| Conclusive | 100% of the answerable traces in 19 of 20 further runs. 98% in the other, in which a TCP flow on a lossy link ended as `mark_unverified`. | 100% |
+| Wait | p50 4.1 to 4.6 s | p50 4.1 s; p99 10.3 s, for TCP connections that the fault stalls |
+| Packets that guests received | 84,300 to 88,500 in a run, of which about 5,200 are marked | 65,000, of which 4,600 are marked |
+| Altered, or lost without a fault | None | None |
+
+`go test ./internal/lab/labcli -run 'OpenVSwitch|LinuxScenario'` runs both with arming ahead, or with `-real-network-arming per-trace`.
+The tests skip, and say why, without root or the programs.

@@ -33,3 +33,47 @@ reads that one verdict causes.
 
 Plain reads had the same fault: 200 slow ones from one caller held all 64 of the store's read slots, and another caller's submission got 503. Each caller now has 48 slots, and queues behind
 itself. A timeout in that queue is `unavailable` and not `resource_exhausted`, because the client would otherwise stay with a controller that has lost its quorum.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Access (access.md)
+
+Every page, and every API call but a switch's check-in and its poll for revocations, needs a bearer token, from the token file or from an OpenID Connect provider.
+
+The role is checked before a request's body is read. A request must arrive within 30 s; an import has 15 minutes and a restore 48 hours.
+api.md has the limits for each caller. Tokens of one name are one caller.
+
+### Tokens (access.md)
+
+These commands edit a file that holds no secret. Each line is `NAME ROLE sha256:HASH`, then optionally `class=batch`, `expires=2030-01-31T00:00:00Z` and any number
+of `tenant=NAME`, percent-encoded. Without `--validity` a token does not expire. Copy the file to every controller. A change or an expiry takes
+effect within a second for new requests, and within 3 s for open `WatchTrace` streams. An import, export, backup or restore fails at its next message, so its token must outlast it. A `GetTrace` call that was waiting then fails in place of its reply. The command line stops waiting at once, and says how to resume. The controller logs an invalid line and uses the valid ones, also at its start. While it cannot read the file, tokens get `unavailable`.
+The commands begin the file with a comment which makes a last line without a line feed invalid, because an incomplete copy could have lost its restrictions.
+
+### Audit log (access.md)
+
+Each controller writes one line, with `"msg":"audit"`, for each event that it serves. By default the lines go to its log, at every `--log-level`.
+`--audit-log FILE` sends them to a file of JSON lines instead. That is rotated at 100 MiB, and `--audit-log-file-count` (100) compressed files are
+kept. If the file is removed or renamed, the next entry creates it again. A named pipe or a device is neither rotated nor synced.
+An entry that the file cannot take goes to the log. An entry is written after the action, and the file is synced before the reply. Without the file, durability is up to the receiver of the log.
+
+Every entry has `time`, `controller`, `event`, the `caller` if one is known, and the peer's `address`. `forwarded_for` is the request's
+`X-Forwarded-For` header, which only a proxy of your own makes trustworthy.
+
+| `event` | Fields | Note |
+|---|---|---|
+| `trace_created`, `trace_cancelled` | `trace`, `tenant` | A retry with the same idempotency key is recorded again |
+| `trace_read` | `trace`, `tenant` | A get, watch, page or export; once a minute for one caller and trace |
+| `traces_listed` | `traces` | The IDs on one page |
+| `inventory_imported` | The counts, and those removed | |
+| `inventory_updated` | `put`, `removed` | The entries' kinds and names |
+| `inventory_exported` | | |
+| `join_tokens_created` | `switches`, `expiry` | |
+| `certificate_issued` | `switch`, `key_hash`, `is_renewal` | |
+| `administration_requested` | `procedure` | A backup, a restore or a change of members, before it runs |
+| `sign_in_failed` | `reason` | A token that is unknown, expired or otherwise not valid, or a refused check-in of a switch. `hoptrace_controller_failed_sign_ins_total` counts all such tokens |
+| `request_refused` | `resource`, `reason` | An API call or a page with too low a role, or another tenant's trace |
+
+A write that may have taken effect although it failed, as when its caller has gone, has its entry with `is_unconfirmed`.

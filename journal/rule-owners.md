@@ -26,3 +26,25 @@ The address of an own backend is hidden too, unless a packet was delivered or re
 **Cost.** A verdict with a rule waits for a few reads of the inventory, on a goroutine of its own. Others do not.
 
 **What remains.** The inventory is trusted as it is at the commit. It may lag, and it does not show an address or a port name that went to another tenant and back within one trace.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Tenants (access.md)
+
+A viewer or tracer can be limited to tenants, in the API and on the page alike. An admin cannot, because a backup or an import covers all.
+
+The status, and the names, tunnel addresses and interfaces of the switches in the caller's own verdicts, stay visible. A redacted trace has no outer source ports. A port, address or rule is shown only if it is known to be the caller's. The stored trace is whole, and a token without a limit reads and verifies it.
+
+A switch enforces the rules of all its VMs. So each site with a rule has one `refused_packet`, and the verdict's commit decides from the inventory whose rule it is. Later changes of the inventory do not alter that.
+
+| The switch reported | The rule is shown if |
+|---|---|
+| The port for which the packet was bound | That NIC is the caller's, and at the first hop the sender's too |
+| No port, and had not translated the destination | The sender is the caller's or outside, and every NIC with that address is the caller's. If none has it, the request must name it, it must be a public IPv4 address, and the rule must be at the sender's switch or at a router or gateway of the network |
+| No port, and had translated it | Never: tenants share private addresses |
+
+The rules of a running trace, and of a verdict that 0.3.0 or earlier committed, are hidden.
+
+The controllers cancel a trace about a second after the inventory gives another tenant the NIC, or the public or routed address, at which it marks. The receivers of a destination prefix are not checked. While the traced NIC or that address is not the caller's, also after a VM's removal, all tuples of the trace are hidden.

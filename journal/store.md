@@ -87,3 +87,93 @@ Evidence over 1 MiB was omitted. Packets with the same events share a trail, so 
 
 So the default cap reaches it. Rounding the times was rejected unbuilt: it has no bound, and can cost a proof. Evidence over 512 KiB is now written in
 parts before its verdict. Above 70% of the quota it is still omitted, because thousands of such traces would fill the store, and then no trace could finish.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Settings (operations.md)
+
+The keys of a `--config` file are the names of the flags, a flag overrides the file, and an unknown key is an error.
+`hoptrace controller --help` and `hoptrace collector --help` list them all. Give every controller the same limits.
+
+| Flag | Default | Meaning |
+|---|---|---|
+| `--max-running-traces`, `--max-running-traces-per-tenant` | 100000, 5000 | More are refused before the acknowledgement, with a retry delay. One caller can use 94% |
+| `--max-packet-cap`, `--max-marks-per-second` | 1000, 1000 | Maxima of one trace |
+| `--max-window`, `--max-deadline` | 1h, 65m | Maxima of one trace |
+| `--retention` | 720h | How long a trace is kept after its verdict; archive.md has the archive's other flags |
+| `--store-quota-bytes` | 8 GiB | New traces and imports are refused at 85%, so that acknowledged traces can finish. The file can grow beyond it by an eighth, or 128 MiB |
+| `--store-history` | 10m | Age at which overwritten values are compacted, unless archived traces have made that necessary sooner |
+| `--source-address` | | Local IP address of connections to other nodes |
+
+### External etcd (operations.md)
+
+Give controllers `--store-endpoints`, `--store-ca-file`, `--store-address` and `--data-directory`. For the archive, add `--archive-url`, or
+`--initial-cluster` with every controller's peer address, the same on all, or both while segments are on the disks. A collector's `--store-endpoints`
+are the controllers' store addresses, as always. Controllers present their own certificates, or `--store-certificate-file` and `--store-key-file`. Membership, compaction (a trace leaves
+up to 4 KB of history, and a backup must read etcd before it is compacted) and defragmentation are then yours, and there is no disk guard: never start an etcd member under its
+old identity with an empty or restored disk.
+
+Start etcd with `--client-cert-auth`, and with the authority's `ca/ca.pem` as `--trusted-ca-file`. That admits only controllers, because collectors are certified by a second root, which other
+programs find only in a node's `ca.pem`. A controller checks each member when it first reaches it, and exits with the reason if the member:
+
+- asks for no client certificate;
+- trusts an authority that certifies collectors: a node's `ca.pem`, an authority of your own that does, or one that an earlier release created. With the last two, issue the controllers'
+  `--store-certificate-file` and `--store-key-file` from a separate authority, and let etcd trust only that;
+- is older than 3.4, or is 3.5.0 to 3.5.2, which can lose a write in a crash.
+
+etcd before 3.4.31 or 3.5.13 can report a watch's progress ahead of its events, so controllers watch all of its keys instead, and need the permission to read them.
+The quota of etcd before 3.6 is read from `/metrics` at its client address; if a proxy blocks that, give it as `--store-quota-bytes`. etcd reads no revocations.
+If etcd denies its status to the controllers' account, as 3.6 does without the role `root`, they need `/metrics` for its size too.
+
+### Sizing (operations.md)
+
+Put the data directory on an SSD with free space for the archive and for three times the quota: a repair and a defragmentation each write a second copy.
+Keep the controllers within a few milliseconds of each other, in separate failure domains; the store's election timeout is 500 ms.
+Run enough collectors that the others can carry the load of one; each holds a connection to every switch that its traces touch.
+performance.md and scaling.md give the cores and memory for a load. A node uses only as many processors as its load needs,
+up to `GOMAXPROCS`. A controller lets its heap grow by 40 to 100% between collections, or up to 200% while it allocates fast. A collector lets its heap grow to about 384 MiB between collections, and by at least 40%; setting `GOGC` replaces that.
+
+| In the store | Size | Measured with |
+|---|---|---|
+| The log of traces, and its history until the next compaction | 0.9 KB for a short trace; about 60 MiB at 5,000 a second | `hoptrace-lab run sustained` |
+| A trace that has keys of its own, as while the archive stalls | Up to 3.8 KB | `hoptrace-lab run rewrites --scale 0.5`, with page overhead |
+| The evidence of a trace whose packets all take different paths or fragments | About 10 bytes a record; 1.2 MB for 1,000 packets over 64 hops | Simulated switches |
+
+If the archive stalls, the default quota holds over a million finished traces, less the inventory: more than an hour at 220 traces a second.
+`hoptrace status` shows the size, and the lab reports CPU and
+memory for a workload of your own.
+
+A restarted controller of three with a small store is ready about 0.5 s after its start, and at most 1.6 s in 100 rounds of killing one to three of three under load
+(`go test ./internal/cli/daemon -run Crashes -v -crash-rounds 50`, shared 32-core AMD EPYC VM). With a 2 GB store, copying it to an empty disk took up to 22 s while that VM was overloaded.
+
+### Backup and restore (operations.md)
+
+Both use a controller that reaches a quorum, and fail if it then reaches none for 15 s.
+
+A backup holds the traces, the archive, the inventory and the enrolments, but no certificates or tokens. It sends what etcd holds first; only that part fails if etcd has to be
+compacted meanwhile, above 65% of its quota or after `--store-history`.
+
+If traces, evidence or the inventory have no intact copy, `hoptrace backup FILE` leaves `FILE` unchanged, saves the rest as `FILE.incomplete-TIME`, prints what it lacks and exits
+non-zero. It first waits about a minute for a missing segment. The new file can be restored. Each run makes another, so delete the spare ones, and keep the earlier backup: it may have the only copy.
+
+Each backup has a random ID. The store records the last 65,536, and a restore takes them over from the backup. If `FILE` has data and the new backup may lack some of it, the command leaves `FILE`
+unchanged, saves `FILE.new-TIME` and exits non-zero:
+
+| Case | What to do |
+|---|---|
+| `FILE` is of another cluster, as when a scheduled backup runs after every disk was lost | Restore `FILE`, or move it away |
+| The cluster has no record of `FILE`: it was restored from an earlier or an incomplete backup, or rolled back, or `FILE` was written while the store refused writes | The same |
+| The store has not recorded the new backup within 10 s, as under etcd's space alarm | Repeat the command once the store accepts writes. `FILE.new-TIME` can be restored |
+
+A backup of 0.2.0 has no ID. If its trace IDs precede the cluster's, and no controller of this release has restored it, the command keeps it as `FILE.old-TIME`, a hard link, and then replaces `FILE`. Delete the link
+unless the cluster has been rolled back since that backup. `FILE` may be a symbolic link, but not a pipe or a device.
+
+A restore also takes every trace that the backup lacks from surviving segments: those in the bucket, and in `archive/segments` of any controller. So keep that
+directory when you empty a data directory for a restore. It uses the segments of the backup's cluster and of the clusters that were restored from it, and no others. It never replaces a verdict of the backup,
+and prints a warning if surviving segments are damaged, or the backup's bucket or one of its controllers is not part of the new cluster. Controllers that `initial-cluster` omits must first be added again; the restore is refused while one waits for that. The restore is refused, with the store unchanged, unless the bucket and every controller answer. If one is permanently lost,
+run `hoptrace member remove`, or with an external etcd drop it from `--initial-cluster`; traces that only it had are lost.
+The old segments expire with `--retention`.
+Other traces that were running at the time of the backup end as `inconclusive` (`store_restored`) and get no further mark grant. Their verdict is unknown: they name no site and
+no delivery, and a verdict that the lost cluster reported stands. Other later traces are lost. New traces get tags that the old cluster cannot have used, and IDs that end in a random suffix of this restore. If a restore fails part of the way, the cluster serves nothing until it is run again.

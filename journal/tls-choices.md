@@ -65,3 +65,18 @@ Connections that a node has opened to a revoked controller, and a controller's t
 etcd's users and roles bind one common name each, so every new collector would need an account. An interceptor allows five methods, and checks the
 keys of each write: 39 µs for a full batch of 63 verdicts, before its allocations were removed. A collector can still overwrite a verdict. Preventing that would need the interceptor to understand the
 conditions of each transaction.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Certificates (operations.md)
+
+Node certificates last a year. `hoptrace certs renew --ca-directory ca DIRECTORY...` rewrites `node.pem` and `ca.pem` and keeps
+the key. Copy those two files to the node, readable by the user `hoptrace`. It uses them for new connections within a second. Switches that
+enrol renew by themselves and report their expiry; renew other agents on a schedule.
+
+Copy `ca/ca.pem` to every node. Within a second, each refuses the key in new connections and closes those that the key has opened to it, idle ones
+too. Collectors and controllers also close their connections to a revoked node. A revoked controller has no vote, so in a cluster of two, remove it first. `certs renew` refuses the key. It never drops a revocation: it first copies
+those in the nodes' `ca.pem` into the authority's. An agent with its own TLS code does not find the collectors' root in `ca/ca.pem`:
+give it the `ca.pem` of a directory that `certs renew` has written.
