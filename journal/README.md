@@ -184,4 +184,4 @@ All were made by models.
 
 ## Bugs
 
-[bugs/](bugs) has one file for each fixed bug: who found it, how it showed, its cause, the fix with its failed attempts and its cost, and the test. Commit 35bfb27 is release 0.2.0.
+[bugs/](bugs/README.md) has an index, and one file for each bug: who found it, how it showed, its cause, the fix with its failed attempts and its cost, and the test. Commit 35bfb27 is release 0.2.0.

@@ -122,3 +122,9 @@ calls bypass HTTP. The ranges are over six runs with fresh seeds: three with tra
 
 Reads from a bucket add its round trips, of which a list makes 16 at a time, and returns a short page after about 2.5 s. Reads from a bucket or a cold disk, and larger archives, have not been measured. The time for incidents
 grows with the losses in the period, and that for dense filters with the archive.
+
+### Listing (api.md)
+
+`page_size` is 50 by default and 1,000 at most. A page may be short or empty before the last: continue until `next_page_token` is empty.
+Traces that different controllers accepted within a second of each other may be listed in either order. A trace that has no intact copy is left out, and
+`omitted_trace_count` of the page, or of the incidents, is then an upper bound on their number. For a token that is limited to tenants, it is then always 4,294,967,295.

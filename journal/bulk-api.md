@@ -28,3 +28,21 @@ After a rollback of the store, revisions repeat, so the cursor has the number of
 ## Results
 
 At 110 traces a second the controllers took 6% less, with about one request in each call; larger bundles were not measured. `hoptrace batch` got all 600 verdicts of 600 rows in 7.3 s, while the controllers were killed and restarted in turn.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Methods (api.md)
+
+| method | role | what it does |
+|---|---|---|
+| `WatchTrace` | viewer | Streams provisional progress twice a second, with `notices` of what the trace waits for: a switch that does not answer, a first packet, or (`tracer_unavailable`) a collector that has not reported for 4 s. The last message has the verdict. The stream ends if its token expires or is revoked, or if the client accepts no data for 30 s. |
+| `GetStatus` | viewer | Controllers, live collectors, running traces, inventory counts, and the sizes of the store and the archive. While the controller cannot write to the store, `are_collectors_unknown` is set. |
+| `CheckSwitches` | tracer | Asks the agents of up to 1,000 switches a page what limits their traces. A token that is limited to tenants must give one of its VMs, and gets no `detail`. |
+| `GetVM` | viewer | A VM's NICs, and the tenant of each one's network. `tenant` is empty if they differ. |
+| `ImportInventory`, `UpdateInventory`, `ExportInventory` | admin | See inventory. |
+
+Each role includes the ones above it in the order viewer, tracer, admin. A caller sees all tenants, unless the token is limited. Traces and their
+verdicts are read linearizably through any controller; one that has lost its quorum answers `unavailable`, and ends its
+waiting calls within about 4 s.

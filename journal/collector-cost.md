@@ -142,3 +142,20 @@ paced write, then costs the whole hold. The trace of 521 s in [headroom.md](head
 
 They were repeated every second for ever. Now the trace stops marking, a refused verdict is replaced by an inconclusive one whose records are attached instead, and each refusal halves the
 late records of a write. After 20 refusals the collector stops driving the trace.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Inside a collector (architecture.md)
+
+An **engine** without I/O holds the collector's logic, and the simulation runs the same one. One event loop serves all its traces and connections. Every 10 ms it reads the agents that have sent something, advances each affected trace once, and sends each agent its
+requests in one message. A burst of work spreads over all processors. Batches of records stay encoded until their trace's turn, which comes after the traces that have none and in
+slices of 25 ms, so a new trace does not wait behind a drain.
+
+A trace analyzes its evidence only when a round of watermarks or a missing premise has been answered, and the verdict rests on an analysis of all of it.
+A missing batch is asked for again after 0.5 s. After a slow reply the trace waits as long as that reply took, up to 10 s or a quarter of the time until its verdict is due, because a backlog may arrive out of order.
+If the reply took 2 s or more, the trace is not judged either until the rest has come or that time has passed.
+
+A trace with a cap of 512 packets or more must be **admitted** before a switch sends more than 1,024 of its records. A collector admits traces at their start while their estimated
+records fit 128 MiB, and has another 128 MiB for traces that have finished marking. The other records wait at the switches. A trace that is cancelled or near its deadline is always admitted.

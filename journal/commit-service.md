@@ -79,3 +79,22 @@ Against a defect, a signature adds nothing: the tracer copies a sampler's grants
 limit on marks and probes a second, and the revocation of its key.
 
 [trace-log.md](trace-log.md) replaces the writes of a trace that are described above.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Commits (architecture.md)
+
+Collectors propose, and controllers commit. A collector keeps a session with every controller. One of them, its **primary**, streams it the traces
+that it is to drive, and takes its **commits**: a grant, the verdict, late records or the end of attachment. Each is a compare-and-swap on the trace's
+version, so a stale one fails, also after archiving or a restore. The next version on the stream is the answer. A controller refuses a commit unless:
+
+A second verdict is never stored. A refused verdict is proposed five times, then with only the logged drops, then without records. After another refusal the collector tries smaller writes; if 20 are refused, it starts the trace again 30 s later.
+One collector's reports take at most 128 MiB of a controller, from their first byte until their writes have ended; further ones wait in the connection.
+
+A controller signs the stored grants, and an agent takes no others. So the cap holds against a collector's key, but records are not signed, and evidence can be forged.
+
+A collector changes its primary when the connection ends, or when it has been silent for 0.6 s while another controller has a quorum. A controller ends a connection on which nothing has arrived for 5 s. The collector tells the new one which versions
+it holds, and repeats its unanswered commits. That controller first catches up with the store, so it never sends an older state as a newer one. A state that a restore
+has replaced gets a new tracer. Collectors also get the changes of the agents' addresses, and the switch of a migrated NIC, from their primary.

@@ -35,3 +35,23 @@ The same 200 traces now give one row with all 200. Grouping 33,000 unreachable s
 
 The denominator is the inventory, not the switches that were traced: independent faults of routers that share a rack look like a fault of the rack. Findings are not split by time within the period.
 A group's key holds the start of the period, and a list of its traces repeats the grouping.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Incidents (api.md)
+
+| verdicts that name | form one incident for each |
+|---|---|
+| A hop | Switch, drop reason and rule |
+| A link | Pair of switches |
+| A link into a NIC that discarded packets (`receiver_nic_dropped`) | Receiving switch. `previous_switch_id` is empty if several sent. |
+| An unreachable switch, as a direction's cause or in an unproven group | Switch. It has `unproven` instead of `site`, and blames nobody. |
+
+With `group_by_cause`, which the command line and the page set, each switch of `hop_restarted` or `hop_stalled` and each place of `unsampled_loss` is an incident too. Incidents and unreachable switches that share
+something then form a **group**, with an inferred `common_cause` and the first 10 `members` and `unreachable_switches`. No verdict depends on it.
+
+A token that is limited to tenants gets no rule, rack or zone. Groups are formed over the whole period, from the 131,072 incidents with the most traces (`is_grouping_partial`).
+
+A trace counts once in each of its incidents. Those with the most traces come first, and among equals the latest. `period` may be of any length, and covers the traces that have not expired.

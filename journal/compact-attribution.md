@@ -47,3 +47,19 @@ A competing trace now starts the rounds: 18 of 24. In 1,500 schedules of `compet
 ## Left open
 
 Fingerprints are not stored. If the collector crashes and the sender has lost its records too, nobody can join the later hops' visits, and they are not attached.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### The compact mark (integration.md)
+
+- A packet that arrived with the compact mark leaves with it, and a probe never has it.
+- Within a minute, a switch marks equal packets for only one trace. Any other leaves unmarked, as `mark_missing`.
+- The receiver holds the records of each such visit, for 5 minutes if no trace wants them. The collector then **claims** the flow from that sender (`Claim` in `agent.proto`).
+  The agent copies the flow's earlier and later visits into the trace's log, under visit numbers, and says since when it has all.
+- The collector joins each visit to the leave with its fingerprint. A visit that joins none is of another trace or has a false mark, and is not stored.
+- A visit that the clocks can tell from its leave counts only once the sender has reported up to its time, in the same epoch. The inner hop limit separates the turns of a loop.
+
+A switch that embeds the agent sets `Config.HasCompactMarks`, `Packet.HasCompactMark` and `Packet.HopLimit`, calls `ReserveCompactMark` before it sends the mark, and makes every `Drain` of a trace wait for such packets.
+It holds 32,768 unclaimed visits, and 8,192 from one peer. One flow can be claimed by 64 traces at once.

@@ -147,3 +147,25 @@ With `Config.Offload` the agent sees no packet times. It reads the matched count
 | a burst of 500 in 4 s | 70.0 | 67.3 | 94 | 19-30 marks |
 
 It does not model bursts of varying size, whose heads it favors, and it reports no competing traces.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### The sample (integration.md)
+
+Package `agent` learns the size of a flow's bursts from the gaps between its packets, and marks a random position. Traces of one flow take turns in random order.
+
+| traffic, at 10 marks a second | time for 300 marks | the sample's loss rate |
+|---|---|---|
+| Periodic, or 10 or more equal bursts a second | 30 s | The flow's, within its confidence interval |
+| Poisson, 50 or 20 packets a second | 32 or 34 s | The same, but only half to two thirds of it if a short queue causes the loss |
+| 10 bursts a second of 1 to 40 packets | 44 s | The flow's |
+| Fewer than 5 bursts a second | 2 marks in each burst | The flow's |
+| Below the rate | Every packet is marked | |
+
+The loss rate in a verdict is that of the flow counts. Complete counts gave the flow's rate in every run of every pattern; partial ones give a lower bound. Do not compute one from the marked packets of irregular traffic
+between about 0.3 and 20 times the mark rate. The limit refuses marks when packets crowd, which is when a queue overflows: a uniform sample of Poisson traffic would take 38 s at 50 packets a
+second and 51 s at 20. A periodic flow just above the rate can likewise lose the very packets that the limit skips.
+
+`go test ./agent -run TestSampleHas -v` measures these on a virtual clock. The journal has more patterns.

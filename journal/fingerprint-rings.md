@@ -59,3 +59,12 @@ Its agent already copied whole networks from the underlay for requested counters
 the product of the two inner addresses. A sum or XOR was rejected: neighbouring pairs such as .1/.4 and .2/.3 share it.
 
 The output hook and the packet socket both see a packet whose mark the hook has removed. It counted twice as sent, which a sent count must never do, and would have entered the ring twice.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Fingerprints (integration.md)
+
+The agent's rings take 24 bytes for a packet or TCP buffer, and a quarter of `MaxBufferBytes` together: about 2 million packets by default. A flow that fills them within 5 s cannot be decided.
+A period is also incomplete if it has a UDP buffer of several datagrams, or a burst of over 128 packets that is far above the flow's earlier rate.

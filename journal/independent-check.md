@@ -224,3 +224,26 @@ A wrong guess: a zone is not down at once, but after `--switch-down-after` like 
 | The same on idle cores | 1912151991 | 226 | None |
 
 In `bulk`, the busiest switch got 150 batch marks a second over 5 s, of a budget of 180. 11,751 batch attempts were refused, and no interactive one.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Runs (promises.md)
+
+All but `real-hosts` use the lab's stand-in switches. Clients discard 15% of the replies to submissions and retry, send some three times at once, and cancel 5%.
+
+| run | what happens |
+|---|---|
+| `ahead`, `per-trace` | 53 faults of controllers, collectors, disks, clocks and switches, in each arming mode |
+| `restarts-*`, `processes` | Switches restart with and without their records, or their processes are killed |
+| `traffic-*`, `tickets`, `probes`, `rare-loss` | Bursts, wildcards, inbound flows, migrations, idle flows and loss of 1%, while nodes fail |
+| `compact-*` | Plain VXLAN and full MTUs, with retransmissions, TTL resets and false marks |
+| `real-hosts` | Ping and bulk TCP between two Linux hosts on plain VXLAN, whose agents are killed and paused |
+| `health`, `zone-loss` | Switches die or are cut off; a zone loses power with the leader and a collector |
+| `backlog`, `late-records`, `switch-clocks` | Records are held, also beyond the deadline; the switches' clocks step |
+| `peak`, `overload` | 5,000 traces run at once; clients exceed the admission limit while the store is slow |
+| `bulk` | A batch token floods `CreateTraces`, and three `WatchVerdicts` streams resume on random controllers |
+| `archive`, `wrong-clock` | Retention under disk failures and wrong clocks |
+| `operator` | Backup, restore, roles, tenants, revocation, invalid requests and the replacement of controllers |
+| `upgrade`, with `--earlier-binary-directory D` | The last release is upgraded node by node under load, and one controller is rolled back. Its agents stay |

@@ -46,3 +46,11 @@ After eight pauses of the leader each, the longest gap between acknowledgements 
 
 The goal of 3 ms is not reached. The profile of `peak --scale 0.15` before the last two changes is flat: Raft and etcd about 27%, the API 14%, the scheduler and `sysmon` 10%, applying the log three times 7%, checking commits 6%,
 garbage collection 6%, stack growth 3%, signing grants 1.5% and the archive 3%. No function of ours is above 2%. A framed connection in place of HTTP would save about 2% on the relay, and comparing encoded verdicts 1%.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Performance (api.md)
+
+archive.md has the times of reads. Under load a controller commits new traces every 20 ms, so an acknowledgement takes up to that much longer than when idle.

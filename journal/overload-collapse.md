@@ -70,3 +70,17 @@ misses with seeds 9304 and 9305. Further seeds were not run.
 - A collector that restarts has no limit, and starts its whole share of the waiting traces at once: running traces rose from 4,600 to 13,100.
 - The limit follows the round trips of statuses. It does not see a datapath that lags while its agent answers.
 - A trace that is submitted while its first or last hop reboots can end `hop_restarted`, where the reference starts later and escapes: over 50 traces in each full run.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Overload (architecture.md)
+
+| sign | response |
+|---|---|
+| A switch's round trip, or the median of all switches, exceeds 1 s | Four times the excess, up to a minute, is added to the times after which a request is repeated, a second driver is added and the switch counts as unreachable. |
+| For 4 s, that median is 0.3 s above its minimum of the last minute, or the event loop is 0.3 s behind | The collector lowers its limit of running traces by one for every four that end, down to 64, and raises it likewise afterwards. Late switches lower it up to three times as fast. Without overload it is 2,048, or twice what ran 2 s ago. New traces wait in order, interactive ones first (`hoptrace_collector_queued_traces`), at most until their window and a minute remain before the deadline. |
+| Over 1,024 batch traces of a collector only wait for unreachable switches (`hoptrace_collector_dormant_traces`) | Such traces never count against that limit. The oldest take a switch for down after 15 s of its outage, or of its zone's. |
+| The rate limits of a collector's traces through one switch reach its share of `--max-switch-marks-per-second` | A further batch trace marks one packet to find its path, and then pauses in order (`hoptrace_collector_held_traces`). Its window waits, and its deadline does not. A switch that the inventory does not list for the network is known only after the first marks. |
+| A new trace would wait 5 s longer at one collector than at another | Controllers skip the tags that the slower one owns. |

@@ -88,3 +88,13 @@ On idle VMs, with 1,500 offered a second for 90 s, one run each:
 | Now | 1 | 88,735 | 430 | Zero |
 
 The schedule was not measured without the log.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Retries (api.md)
+
+| code | HTTP | cause | retry |
+|---|---|---|---|
+| `invalid_argument` | 400 | The message names the field and the value. An unknown VM or NIC is one, and so is a message with too many elements: at 160 bytes for a nested message and 32 for another value, they may take 64 KiB, in an update 8 MiB and in an import 64 MiB. | no |

@@ -45,3 +45,21 @@ path is known a round trip per hop after the first packet. They are no evidence.
 
 The goroutine that reads a connection runs the state machine under the trace's mutex. A mailbox and a goroutine per trace would add a wake-up to
 every message.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### The protocol (integration.md)
+
+An agent may issue session tickets, and must then check the collector's certificate on a resumed connection too. A collector keeps the sessions of up to 32,768 switches, and discards them when its certificate or `ca.pem` changes.
+
+The protocol has version 2, which a status states. A collector refuses version 1 as `hop_not_armed`. Each status also declares the optional capabilities of its switch.
+A sampler gets an `echo_identifier` only if its agent has reported that in a delivery, and `follows_deliveries` only if its status has that.
+A sampler reports in `sample_matches` and `tail_matches` how many packets it could not mark. Without them, `no_loss` needs flow counts that cover the flow.
+
+The agent keeps a trace's records until its release or the end of its lease, so that another collector can read them again.
+After the lease, or after `Retention` if no collector has subscribed, they stay as an ended epoch for a day, or until their memory is needed. A lease counts from when its request was sent,
+which the agent derives from `connection_age`; a request that has outlived its lease is ignored. A watermark lists the last 8 periods in which the NIC discarded packets.
+A connection that exceeds 20 reads or writes a second, after a burst of 40, is served once in 50 ms, so that it takes little time from forwarding.
+Requests of 16 KiB or more are read at once.

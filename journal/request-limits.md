@@ -77,3 +77,25 @@ Every entry has `time`, `controller`, `event`, the `caller` if one is known, and
 | `request_refused` | `resource`, `reason` | An API call or a page with too low a role, or another tenant's trace |
 
 A write that may have taken effect although it failed, as when its caller has gone, has its entry with `is_unconfirmed`.
+
+### The request (api.md)
+
+The stored request has every value filled in, and `defaulted_fields` names the limits, `directions`, `vm` and `nic` if they were left out. Leave those out again
+to rerun a trace with another window or flow. To keep a NIC that was looked up, send it with `vm` and `nic` in `defaulted_fields`. A spread rate is the cap divided by the window and by the number of directions. Gateways
+share that rate by their packets. So the sample lasts for the window, and is smaller than the cap if no replies flow.
+
+New connections to a public address, for up to an hour:
+
+```sh
+call CreateTrace '{"request": {"flow": {"protocol": "tcp", "source_address": "0.0.0.0/0", "destination_address": "203.0.113.7"},
+  "filter": {"tcp_flag_mask": 18, "tcp_flags": 2}, "window": "3600s"}}'
+```
+
+Marking stops 5 s plus the transit bound before the `deadline`, or a quarter of it before if that is less.
+A collector that takes a trace over may pass its `deadline` by 5 s to fetch records. A trace whose deadline has passed before any collector
+served it ends as `tracer_unavailable`. If a delay of under 2 s has left too little of a short deadline for a sample, the collector first waits for the
+first hop, and the reason is `hop_unreachable` if that does not answer.
+
+A trace has at most 64 first hops, counted as ports times destination addresses. At gateways, only packets from outside the cloud are watched, and a verdict without a loss says so.
+Such a packet has no network yet, so the request is refused if another tenant lists the same public address. Without a public address it is refused if another network has the
+private one as a public address, or shares a gateway and has it too.

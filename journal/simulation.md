@@ -268,3 +268,46 @@ share was 0 and `SampleDated` held. It now assumes that marking paused throughou
 - The first attempt bounded the loss over the sample's own period instead of its longest one. `undated-marks-on-a-slow-link` failed at once.
 - Six of the eight saved scripts of a false or incomplete `no_loss` pass, and are now the regressions `undated-end-*`. `no-loss-3` and `no-loss-6` have dated periods and still fail.
 - On the same 40,000 schedules (`--situation any`, from seed 411000000), failures went from 2 to 1, and the conclusive share from 82.396% to 82.394%. The large campaign was not repeated.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### The simulation (simulation.md)
+
+A schedule runs the real agent, stand-in switch, fault injector, collector (`engine`, `ownership` and the tracer) and commit validation on one goroutine
+and on virtual time, and the checker and `verdict.Verify` judge it. Connections and the store (compare-and-swap, watches, a restore) are models; etcd,
+TLS and the controller's API are not simulated. A seed always gives the same run of the same code, so a long run continues with
+`--seed` set past its last schedule.
+
+A schedule has about five traces over 12 shared switches, in either arming mode: NAT, load balancers, ECMP, revisited
+switches, inbound flows, replies, wildcards, probes, several traces of a flow, reroutes, migrations and cancellations. It draws
+network faults, every tracer fault, and crashes, pauses, isolation and double ownership of collectors.
+With `--compact-links` most links are plain VXLAN or have no headroom, and a schedule has up to three more situations: competing traces, or those of the compact mark.
+With `--attachment-faults` a schedule has one flow and longer faults, most of which begin between 3 s before a verdict and the end of its attachment period.
+
+`go test ./internal/lab/simulation` runs 4,100 schedules, and replays every file in its `testdata`. To turn a failure into a
+regression test, copy its shrunk script there. `--output-directory` also gets one script for each kind of miss, unless `--shrink-misses=false`.
+
+### Results (simulation.md)
+
+Most traces have a cap of 1 to 30. `--situation any --seed 92000000 --schedule-count 150000` gave 784,153 traces at 2e1b56c0. Of the answerable ones, 80.2% were conclusive, and a timer tracer would have given 74,118 wrong verdicts.
+The other series were not run at that size. No verdict named a wrong site. The aim is no failure, and **15 schedules failed**:
+
+| finding | count |
+|---|---|
+| An untrue `sample_incomplete` | 10 |
+| An untrue `delivered_elsewhere` | 4 |
+| `no_loss` of probes, without a word on a gateway that had stopped | 1 |
+
+The last passes since af3b4866. The others are known issues, and in `testdata/saved`. The journal has scripts of further kinds.
+
+`--compact-links --situation any --seed 4000000` gave 26,329 schedules with 164,431 traces at cd671d27. Of the answerable ones, 64.4% were conclusive, and a timer tracer would have given 27,053 wrong verdicts.
+No verdict named a healthy hop or link, or gave a false `no_loss`. **25 schedules failed**, most by an untrue reason or count; two named a lossy site for a packet that it did not provably lose.
+The journal has an earlier run of 139,401.
+
+### The mutation check (simulation.md)
+
+`go run ./internal/lab/mutation [CONDITION...]` makes each premise of each claim in `internal/verdict/proof/claims.go` hold in turn, through `go test -overlay`, and fails if
+no test notices. It reads the premises from that file, so a new one needs no entry. Then it removes 19 conditions in the code that produces the facts: arming, epochs,
+watermarks, the drain of queues, the transit bound, byte order, grant accounting and intact marks. It prints the tests that fail under each mutation.

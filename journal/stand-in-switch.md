@@ -73,3 +73,23 @@ receive all three. tshark does not list VXLAN-GPE in `frame.protocols`, so the t
 
 No ICMP errors, reassembly, TCP state, NAT between IP versions or rewriting of ICMP identifiers. The CRC of SCTP is
 neither computed nor updated.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### The conformance suite (integration.md)
+
+| switch | features | checks passed, in both arming modes | command |
+|---|---|---|---|
+| Stand-in | `Marking`, `Probes`, `Stalls`, `FlowCounters`, `Translation`, `Fragments`, `TunnelHeaders`, `Fingerprints`, `CompactMarks`, `FullTunnel`, `DropHistory` | 36 | `go test ./agent/conformance` |
+| Linux | `Marking`, `AgentPause`, `FlowCounters`, `Translation`, `Fragments`, `LossyLogs`, `TunnelHeaders`, `Fingerprints`, `CompactMarks`, `DropHistory` | 35 | `go test ./internal/datapath/linux -run Conforms`, as root |
+| Open vSwitch 3.1 | `LossyLogs`, `TunnelHeaders`, `Fingerprints` | 26 | `go test ./internal/datapath/ovs -run Conforms`, as root |
+
+With `TunnelHeaders`, the check `TunnelHeader` requires that a marked packet has the Geneve header of an unmarked one, C bit and reserved bits included, plus the mark's option.
+A switch that can send a critical option of its own runs the suite with `CriticalOption` too.
+
+With `CompactMarks` the fixture is a `CompactReceiver` and sets `Output.OuterTTL`. With `FullTunnel` it has one more route, on which the 16-byte mark does not fit.
+
+The suite sends IPv4 in Geneve. It does not check VXLAN-GPE, the fairness of the sample or the TLS settings. Its grants are unsigned, so run it without `Config.Signer`.
+`conformance.Observe` returns the records of any packets, for tests of such behavior.

@@ -19,3 +19,17 @@ Measured on the 1,688 traces of `internal/verdict/testdata/evidence-4.binpb.gz`,
 
 A redacted trace loses its stored wording and gets one derived from the redacted verdict, as before. A verdict of 0.3.0 or earlier has none, and `TestFormat4VerdictsVerifyAndKeepTheirWording`
 holds its derived wording to that of 0.3.0. That release had already reworded the verdicts of 0.2.0, and going back would change them again.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### API (api.md)
+
+Every controller serves the API over HTTPS, as gRPC, gRPC-Web and JSON, from one definition:
+`api.proto` and `inventory.proto`.
+openapi.yaml describes the JSON form. Any controller answers any call. A JSON call is a POST to `/hoptrace.v1.<Service>/<Method>`. The service is `InventoryService`
+for `GetVM` and the other inventory methods, and `TraceService` for the other methods:
+
+`CONTROLLER` is one `host:port`. A decided trace has `verdict`, and its wording in `lead`, `summary` and `next_step`, which is stored with it. That of a redacted trace, or of a verdict of 0.3.0 or earlier, is derived at each read.
+The streams, `WatchTrace`, `WatchVerdicts`, `ImportInventory` and `ExportInventory`, need a gRPC or Connect client; a plain POST gets 415.

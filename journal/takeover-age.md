@@ -37,3 +37,27 @@ Sending an age was wrong in the first design: a paused collector reads it 40 s l
 the best offset that it has seen in the last 5 to 10 s. A delay only ever lowers a reading, so the highest counts. The same filter takes the controllers' votes.
 
 With one controller, or two that disagree, there is no majority and the own clock counts.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Ownership and takeover (architecture.md)
+
+A trace belongs to one of 4,096 partitions, and rendezvous hashing over the live collectors picks each partition's owner. A new owner subscribes to the switches
+saved in the trace's state and reads their records from the start. If the owner cannot reach a switch for 3 s, the next collector in rank drives an interactive trace too. After 6 s a driver
+also adds a collector that is known to reach that switch, for the verdict or for late records. The first verdict that is written is final, so a driver that lacks a switch
+which another has reached, or may have reached before it began, writes its own up to 3 s later. After a cancellation it waits up to 15 s for a driver that reaches the switch.
+
+Each controller writes a heartbeat every 250 ms. When that comes back from the store, it sends its collectors a **tick**. The next heartbeat lists those that have
+answered one of the last four ticks, and a collector is live while a live controller lists it. A controller counts as dead once five of the observer's own heartbeats
+have come back without one from it. An outage of the store stops all of this counting, so it kills nobody. A collector whose event loop has made no progress
+for 5 s ends its sessions. One whose loop lags by 0.5 s measures its CPU time. With under 15% of a core it is **starved**: it is not ready, and owns no trace while a third of the collectors get 30% of one.
+
+The state holds what a verdict depends on: why marking stopped, the verdict's age, and the outages. A new owner takes as an outage each time of 2 s or more since
+the last write in which its controller knows of no live collector. A time without a quorum counts, and so does one before all controllers restarted.
+A collector that lacks file descriptors, memory, local ports or a valid certificate reports no switch as unreachable; that is an outage too.
+
+An assignment carries the trace's age. Submissions are stamped by the **cluster's clock**, the median of the controllers' wall clocks, and aged on a monotonic clock
+from the moment a controller sees them. The age is therefore true after an outage of any length, and with one wrong wall clock of three. A collector's wall clock is never used.
+A stopped controller keeps its vote until it is removed from the cluster, or for an hour.

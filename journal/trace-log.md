@@ -103,3 +103,24 @@ Two calls for each trace are half of the cost, and only an API for many traces i
 
 `peak` gains little CPU time. At 310 traces a second a batch has about ten commands, so the cost is that of about 115 proposals a second, and of caches that are cold at every wake-up.
 Reading the lab's metrics twice a second is 4% of it.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Inside a controller (architecture.md)
+
+Traces are written to a **log** in etcd. Every 20 ms, the controller of etcd's leader appends the commands of all controllers as one key, the **batch**, together with their heartbeats. A controller that gets no answer within 0.2 s appends its own. etcd checks only conditions of the whole batch.
+Every controller applies the log, in the order of revisions, to a **table** in memory, so all reject the same commands: a creation whose idempotency key is taken, and an update of a version that is not the current one.
+
+A **checkpoint** deletes the oldest batches, twice a second. Their traces have usually been archived by then. Once the log has 48 MiB, or a sixteenth of the quota, the others get keys of their own.
+A controller that starts loads those keys and replays the log.
+
+Every value in etcd has a CRC-64 of its key and content, which each read verifies. One flipped bit is corrected, and otherwise another member supplies the value. If none can, its trace is `data_loss`; if
+it is a batch, the controller serves nothing. A member compares its database with the others before it serves.
+
+Late records wait while the store is above 88% of its quota, and a verdict of over 16 KiB with its evidence above 92%. The controller asks for such a commit again when it has space. Unless finished
+traces are waiting for the archive, one trace at a time may exceed these limits, so that one always finishes and frees space.
+
+A read waits until the table has reached etcd's current revision, and concurrent reads share that request. Finished traces are read from the archive.
+When commits slow down, it admits fewer submissions at a time and refuses the others at once, so that acknowledged traces finish.

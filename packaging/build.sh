@@ -27,8 +27,10 @@ for architecture in ${ARCHITECTURES:-amd64 arm64}; do
   mkdir -p "$release_directory/bin"
   CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go build -trimpath -o "$release_directory/bin/" \
     -ldflags "-s -w -X github.com/curiocloud/hoptrace/internal/version.release=v$VERSION" ./cmd/hoptrace ./cmd/hoptrace-lab
-  # The manual links to the journal and to the protocol definitions.
-  cp -r README.md CHANGELOG.md docs journal scenarios packaging/{config,debian,systemd} "$release_directory"
+  cp -r README.md CHANGELOG.md CONTRIBUTING.md SECURITY.md docs scenarios packaging/{config,debian,systemd} "$release_directory"
+  # The manual links to the protocol definitions. Its links to other files of the repository become text.
+  sed --regexp-extended --in-place 's,\[([^]]+)\]\((\.\./)?((journal|scenarios|internal|reproducers)/[^)#]*)[^)]*\),\1 (`\3` in the repository),g' \
+    "$release_directory"/*.md "$release_directory"/docs/*.md
   cp --parents proto/hoptrace/v1/*.proto "$release_directory"
   cp packaging/{alerts.yaml,dashboard.json} wireshark/hoptrace.lua "$release_directory"
   (cd "$release_directory" && ARCHITECTURE=$architecture "$staging_directory/nfpm" package \

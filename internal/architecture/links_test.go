@@ -19,6 +19,8 @@ var (
 	punctuationPattern = regexp.MustCompile(`[^\w -]`)
 	// installedPattern matches the entries of the Debian package that keep their paths from the repository.
 	installedPattern = regexp.MustCompile(`dst: /usr/share/doc/hoptrace/([\w.]+)`)
+	// unlinkedPattern matches the directories whose links packaging/build.sh turns into text.
+	unlinkedPattern = regexp.MustCompile(`\?\(\(([a-z|]+)\)/`)
 )
 
 func readProse(t *testing.T, filePath string) string {
@@ -35,15 +37,19 @@ func listAnchors(t *testing.T, filePath string) (anchors []string) {
 }
 
 func TestLinksOfTheManualWorkInThePackage(t *testing.T) {
-	pages := []string{"README.md", "CHANGELOG.md"}
-	for _, pattern := range []string{"docs/*.md", "journal/*.md"} {
+	var pages []string
+	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "journal/bugs/README.md", "scenarios/README.md", "internal/lab/checker/README.md"} {
 		matches, err := fs.Glob(repository, pattern)
 		testrequire.NoError(t, err)
 		pages = append(pages, matches...)
 	}
-	var installedNames []string
+	unlinkedMatch := unlinkedPattern.FindStringSubmatch(readProse(t, "packaging/build.sh"))
+	if unlinkedMatch == nil {
+		t.Fatalf("packaging/build.sh has no match of %s", unlinkedPattern)
+	}
+	allowedNames := strings.Split(unlinkedMatch[1], "|")
 	for _, match := range installedPattern.FindAllStringSubmatch(readProse(t, "packaging/debian/nfpm.yaml"), -1) {
-		installedNames = append(installedNames, match[1])
+		allowedNames = append(allowedNames, match[1])
 	}
 	for _, page := range pages {
 		for _, link := range linkPattern.FindAllStringSubmatch(readProse(t, page), -1) {
@@ -53,7 +59,7 @@ func TestLinksOfTheManualWorkInThePackage(t *testing.T) {
 				target = path.Join(path.Dir(page), relativePath)
 			}
 			firstName, _, _ := strings.Cut(target, "/")
-			if _, err := fs.Stat(repository, target); err != nil || !slices.Contains(installedNames, firstName) {
+			if _, err := fs.Stat(repository, target); err != nil || !slices.Contains(allowedNames, firstName) {
 				t.Errorf("%s links to %s, which the package does not have", page, link[1])
 			} else if anchor != "" && !slices.Contains(listAnchors(t, target), anchor) {
 				t.Errorf("%s links to %s, expected one of the anchors %q", page, link[1], listAnchors(t, target))

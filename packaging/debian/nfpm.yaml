@@ -22,8 +22,9 @@ contents:
   - {src: CHANGELOG.md, dst: /usr/share/doc/hoptrace/CHANGELOG.md}
   - {src: scenarios, dst: /usr/share/hoptrace/scenarios, type: tree}
   - {src: README.md, dst: /usr/share/doc/hoptrace/README.md}
+  - {src: CONTRIBUTING.md, dst: /usr/share/doc/hoptrace/CONTRIBUTING.md}
+  - {src: SECURITY.md, dst: /usr/share/doc/hoptrace/SECURITY.md}
   - {src: docs, dst: /usr/share/doc/hoptrace/docs, type: tree}
-  - {src: journal, dst: /usr/share/doc/hoptrace/journal, type: tree}
   - {src: proto, dst: /usr/share/doc/hoptrace/proto, type: tree}
 scripts:
   postinstall: debian/postinstall.sh

@@ -1,5 +1,5 @@
 // Package checker judges a lab run against the ledger. It shares no logic with the code that computes verdicts.
-// docs/scoring.md defines each check.
+// README.md defines each check.
 package checker
 
 import (

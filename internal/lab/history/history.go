@@ -1,5 +1,5 @@
 // Package history holds all that is needed to judge a lab run: the clients' calls, the injected faults and the
-// ledger. docs/scoring.md describes its JSON Lines form.
+// ledger. internal/lab/checker/README.md describes its JSON Lines form.
 package history
 
 import (

@@ -321,16 +321,18 @@ func TestRunAttachesToPreparedMachines(t *testing.T) {
 
 func TestExamplesOfTheManualAreValid(t *testing.T) {
 	t.Parallel()
-	manual, err := os.ReadFile(filepath.Join("..", "..", "..", "docs", "lab.md"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	examples := regexp.MustCompile("(?s)```yaml\n((?:flows|cluster):.*?)```").FindAllSubmatch(manual, -1)
-	if len(examples) == 0 {
-		t.Fatal("docs/lab.md has no example scenario")
-	}
-	for _, example := range examples {
-		directory := t.TempDir()
-		runCommand(t, newLabCommand(directory, "check", writeTestFile(t, directory, "example.yaml", string(example[1]))), exitSuccess)
+	for _, page := range []string{"docs/lab.md", "scenarios/README.md"} {
+		manual, err := os.ReadFile(filepath.Join("..", "..", "..", page))
+		if err != nil {
+			t.Fatal(err)
+		}
+		examples := regexp.MustCompile("(?s)```yaml\n((?:flows|cluster):.*?)```").FindAllSubmatch(manual, -1)
+		if len(examples) == 0 {
+			t.Fatalf("%s has no example scenario", page)
+		}
+		for _, example := range examples {
+			directory := t.TempDir()
+			runCommand(t, newLabCommand(directory, "check", writeTestFile(t, directory, "example.yaml", string(example[1]))), exitSuccess)
+		}
 	}
 }

@@ -21,7 +21,7 @@ const FormatVersion = 1
 // maxExampleCount bounds the findings and the misses that a report lists.
 const maxExampleCount = 20
 
-// Report is the score of a run. docs/scoring.md defines the keys.
+// Report is the score of a run. internal/lab/checker/README.md defines the keys.
 type Report struct {
 	FormatVersion int    `json:"format_version"`
 	Scenario      string `json:"scenario"`

@@ -198,7 +198,7 @@ func (v *validator) completeFaultParameters(key string, fault *Fault, group *Flo
 		}
 	case HopDelay, LinkDelay, Retransmit, SlowDisk:
 		if fault.Delay.P99 != 0 || fault.Kind == SlowDisk && fault.Delay.Maximum != 0 {
-			v.reportf(key+".delay", "is a distribution that kind %s does not take; see the kind's row in docs/lab.md", fault.Kind)
+			v.reportf(key+".delay", "is a distribution that kind %s does not take; see the kind's row in scenarios/README.md", fault.Kind)
 		}
 		if bound := v.scenario.Cluster.TransitBound; fault.Kind == LinkDelay && max(fault.Delay.P50, fault.Delay.Maximum) >= bound {
 			v.reportf(key+".delay", "is not below cluster.transit_bound %s, which verdicts assume of every link", bound)

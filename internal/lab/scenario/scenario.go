@@ -1,4 +1,4 @@
-// Package scenario defines, parses and validates the lab's YAML scenarios. docs/lab.md is the reference of the schema.
+// Package scenario defines, parses and validates the lab's YAML scenarios. scenarios/README.md is the reference of the schema.
 package scenario
 
 import (

@@ -147,7 +147,7 @@ func TestScaleShrinksCountsAndKeepsTimings(t *testing.T) {
 }
 
 func TestManualNamesEveryKeyAndKind(t *testing.T) {
-	manual, err := os.ReadFile(filepath.Join("..", "..", "..", "docs", "lab.md"))
+	manual, err := os.ReadFile(filepath.Join("..", "..", "..", "scenarios", "README.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -177,7 +177,7 @@ func TestManualNamesEveryKeyAndKind(t *testing.T) {
 	}
 	for _, name := range names {
 		if !strings.Contains(string(manual), "`"+name+"`") {
-			t.Errorf("docs/lab.md does not mention `%s`", name)
+			t.Errorf("scenarios/README.md does not mention `%s`", name)
 		}
 	}
 }
