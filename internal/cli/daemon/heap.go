@@ -16,6 +16,8 @@ const (
 	minGCPercent      = 40
 	maxGCPercent      = 300
 	heapCheckInterval = 200 * time.Millisecond
+	// Beyond those bounds, it leaves room for as many bytes as a collection scans, or for the allocations of scanHeadroomSeconds.
+	scanHeadroomSeconds = 8
 	// A controller's headroom is controllerScanFactor times the bytes that a collection scans, or the allocations of 1.5 s.
 	controllerScanFactor   = 3
 	maxControllerGCPercent = 200
@@ -28,6 +30,8 @@ type heapUsage struct{ liveBytes, scannedBytes, allocatedBytesPerSecond uint64 }
 // collector's live heap for some seconds, and the default would double that again.
 func chooseCollectorGCPercent(heap heapUsage) int {
 	goalBytes := min(max(heap.liveBytes+headroomSeconds*heap.allocatedBytesPerSecond, minHeapGoalBytes), maxHeapGoalBytes)
+	// A heap of pointers, as that of many waiting traces, is slow to mark. With GOGC at its minimum, that took half of the CPU time.
+	goalBytes = max(goalBytes, heap.liveBytes+min(heap.scannedBytes, scanHeadroomSeconds*heap.allocatedBytesPerSecond))
 	return min(max(int(10*goalBytes/max(heap.liveBytes, 1))*10-100, minGCPercent), maxGCPercent)
 }
 

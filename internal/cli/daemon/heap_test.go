@@ -15,6 +15,14 @@ func TestGCPercentKeepsTheHeapGoalWithinItsBounds(t *testing.T) {
 	}
 }
 
+func TestCollectorHeadroomGrowsWithTheScannedHeapWhileItAllocates(t *testing.T) {
+	for bytesPerSecond, expected := range map[uint64]int{0: 40, 64 << 20: 50, 256 << 20: 70} {
+		if actual := chooseCollectorGCPercent(heapUsage{liveBytes: 1 << 30, scannedBytes: 768 << 20, allocatedBytesPerSecond: bytesPerSecond}); actual != expected {
+			t.Errorf("GOGC for %d allocated bytes a second = %d, expected %d", bytesPerSecond, actual, expected)
+		}
+	}
+}
+
 func TestControllerHeadroomFollowsTheWorkOfACollection(t *testing.T) {
 	for _, testCase := range []struct {
 		name     string

@@ -55,10 +55,10 @@ func isPrompt(leave, arrival timeRange) bool {
 
 // attributeVisits corrects the packet IDs and hop indexes of the joined visits. A link takes at most maxDelay.
 func (l *Log) attributeVisits(maxDelay int64) {
-	if len(l.join.ambiguousIDs) == 0 {
+	if len(l.join.interchangeableIDs) == 0 && !l.join.hasSlowJoin {
 		return
 	}
-	l.findSlowArrivals()
+	l.findAmbiguousPackets(maxDelay)
 	matches := map[visitID]*visitMatch{}
 	for _, link := range l.collectMarkedLinks() {
 		if link.leaveIndexes, link.isCertain = matchInOrder(link.leaves, link.arrivals); link.isInCycle() {
@@ -75,33 +75,42 @@ func (l *Log) attributeVisits(maxDelay int64) {
 	}
 }
 
-// findSlowArrivals adds to the ambiguous packets each one with an arrival that is not prompt by the latest clock samples.
-func (l *Log) findSlowArrivals() {
+// findAmbiguousPackets sets l.join.ambiguousIDs. Each arrival of another packet has one leave, to which addMatches would attribute it.
+func (l *Log) findAmbiguousPackets(maxDelay int64) {
+	j := &l.join
+	clear(j.ambiguousIDs)
 	for _, run := range l.runs {
 		epoch := l.epochs[run.epochIndex]
 		for index := range run.records {
 			held := &run.records[index]
-			if held.visitNumber == 0 || l.traits[held.eventIndex].getKind() != pb.EventKind_arrive || l.join.isAmbiguous(held) {
+			if held.visitNumber == 0 || l.traits[held.eventIndex].getKind() != pb.EventKind_arrive || j.interchangeableIDs.Contains(int(held.packetID)) {
 				continue
 			}
 			leaves := l.findLeaves(l.makeLinkKey(l.events[held.eventIndex].GetPeer(), held.flowIndex, held.fingerprint))
-			if len(leaves) != 1 || leaves[0].packetID != held.packetID || !epoch.clock.IsKnown() || !l.epochs[leaves[0].epochIndex].clock.IsKnown() ||
-				!isPrompt(l.findLeaveTime(leaves[0]), epoch.findTimeRange(held.time)) {
-				l.join.addAmbiguous(held.packetID, leaves)
+			if len(leaves) != 1 || leaves[0].packetID != held.packetID || leaves[0].hopLimit != held.hopLimit {
+				j.addInterchangeable(held.packetID, leaves)
+				continue
+			}
+			leave := timedRecord{epoch: l.epochs[leaves[0].epochIndex], timeRange: l.findLeaveTime(leaves[0])}
+			arrival := timedRecord{timeRange: epoch.findTimeRange(held.time)}
+			if held.attribution == unknownPacket || !epoch.clock.IsKnown() || !leave.epoch.clock.IsKnown() || arrival.end < leave.start-clockMargin ||
+				!l.isAttributable(leave, arrival, maxDelay, &unattributedArrivals{}) {
+				j.ambiguousIDs = j.ambiguousIDs.Add(int(held.packetID))
 			}
 		}
 	}
+	j.ambiguousIDs = j.ambiguousIDs.Union(j.interchangeableIDs)
 }
 
 func (j *joinState) isAmbiguous(held *storedRecord) bool {
 	return j.ambiguousIDs.Contains(int(held.packetID))
 }
 
-// addAmbiguous adds packetID, and the packets of leaves, for which it may be taken.
-func (j *joinState) addAmbiguous(packetID mark.PacketID, leaves []*compactLeave) {
-	j.ambiguousIDs = j.ambiguousIDs.Add(int(packetID))
+// addInterchangeable adds packetID, and the packets of leaves, for which it may be taken.
+func (j *joinState) addInterchangeable(packetID mark.PacketID, leaves []*compactLeave) {
+	j.interchangeableIDs = j.interchangeableIDs.Add(int(packetID))
 	for _, leave := range leaves {
-		j.ambiguousIDs = j.ambiguousIDs.Add(int(leave.packetID))
+		j.interchangeableIDs = j.interchangeableIDs.Add(int(leave.packetID))
 	}
 }
 

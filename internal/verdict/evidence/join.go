@@ -52,10 +52,11 @@ type epochVisits struct {
 // joinState is the part of a Log for the compact mark.
 type joinState struct {
 	leaves leaveIndex
-	// hasEqualMarks is set if a key has several leaves. ambiguousIDs has their packets, and those with an arrival that was not
-	// prompt. The joins of all other packets stand.
-	hasEqualMarks bool
-	ambiguousIDs  packetset.Set
+	// hasEqualMarks is set if a key has several leaves, and hasSlowJoin if an arrival was not prompt.
+	hasEqualMarks, hasSlowJoin bool
+	// interchangeableIDs has the packets whose arrivals may be those of others. ambiguousIDs also has those with an arrival
+	// that the latest summary could not attribute at once. The joins of all other packets stand.
+	interchangeableIDs, ambiguousIDs packetset.Set
 	// links and unattributed are the results of the latest attributeVisits. links lasts only for that summary.
 	links        map[equalMarksKey][]*markedLink
 	unattributed map[linkKey]unattributedArrivals
@@ -192,9 +193,7 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord) (visit joinedVisit, 
 	}
 	if isJoined {
 		visit.packetID, visit.hopIndex = nearest.packetID, min(l.traits[nearest.eventIndex].getHopIndex()+hopCount, mark.MaxHopIndex)
-		if !isPrompt(nearestTime, arrival) {
-			l.join.addAmbiguous(visit.packetID, nil)
-		}
+		l.join.hasSlowJoin = l.join.hasSlowJoin || !isPrompt(nearestTime, arrival)
 		if epoch.visits.joined == nil {
 			epoch.visits.joined = make(map[mark.PacketID]joinedVisit, len(epoch.visits.unjoined)/2)
 		}

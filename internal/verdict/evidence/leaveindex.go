@@ -22,6 +22,7 @@ type compactLeave struct {
 	previousNumber                    uint32
 	epochIndex, eventIndex, flowIndex uint16
 	packetID                          mark.PacketID
+	hopLimit                          uint8
 	// hasArrival is set once a visit of the next hop has joined it.
 	hasArrival bool
 }
@@ -62,11 +63,12 @@ func (l *Log) addCompactLeave(epoch *Epoch, leave *storedRecord, remainingCount 
 	if previousNumber != 0 {
 		if equals := l.findLeaves(l.makeLinkKey(senderID, leave.flowIndex, leave.fingerprint)); len(equals) > 0 {
 			l.join.hasEqualMarks = true
-			l.join.addAmbiguous(leave.packetID, equals)
+			l.join.addInterchangeable(leave.packetID, equals)
 		}
 	}
 	x.list = append(slices.Grow(x.list, remainingCount), compactLeave{
 		time: leave.time, previousNumber: previousNumber, epochIndex: epoch.index, eventIndex: leave.eventIndex, flowIndex: leave.flowIndex, packetID: leave.packetID,
+		hopLimit: leave.hopLimit,
 	})
 	x.lastNumbers[key] = uint32(len(x.list))
 }
