@@ -32,3 +32,21 @@ On 3 cores of a busy Xeon VM.
 | With the fleet of `peak` and one flow, 21 calls each: the command line; the API; the page | Medians of 38, 29 and 29 ms. The slowest, 470 ms, was from the command line |
 
 Not measured: a query beside the traces of `peak`, and the whole way of a report with a full day.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Drop history (linux.md)
+
+For `hoptrace drops`, a further program at `kfree_skb` counts the unicast IP packets of ports and tunnels, and a buffer as its segments. It stays attached with `--arm-ahead=false`.
+
+| drop | counted as |
+|---|---|
+| By netfilter, or by a flow of Open vSwitch | `netfilter`, or `unknown`, without the rule. A trace names it |
+| Before the kernel has chosen the output port | The sender's, or without a port. On OVN, a packet from a tunnel has the port of its Geneve option |
+| Of an encapsulated packet, as in the underlay's queue | Without a port |
+| Beyond 2,048 causes and CPUs in a second, or while the kernel skips the program | Not classified |
+| By `ovs-vswitchd` or `ovn-controller`: a flow's first packet after 10 s, or an ACL that logs or rejects | Not counted, so every answer of such a host says that its counts are partial |
+
+A counted drop costs about 0.5 µs (`go test ./internal/datapath/linux -run '^$' -bench DropFlood`, on a busy Xeon VM). A host with Open vSwitch has no drop history before Linux 6.6.

@@ -7,7 +7,7 @@ Four wrong answers remained, all with a link that strips marks. Lossy links unde
 
 ## Decision
 
-Both ends keep [fingerprints](fingerprint-rings.md) of unmarked packets, and the collector asks about those of the vanished marks. [The manual](../docs/verdicts.md#links) has the inequality.
+Both ends keep [fingerprints](fingerprint-rings.md) of unmarked packets, and the collector asks about those of the vanished marks. [The manual](../internal/verdict/README.md#links) has the inequality.
 Eight files of statistics and the tracer's readings for them were deleted: about 1,850 lines, for about 700 new ones.
 
 | option | result |

@@ -247,3 +247,170 @@ stopped for 3 s of every 7, it measured 44 to 47% of each trace's time, and heal
 The measurement cannot tell the two hosts apart, because they share the machine.
 
 Two kernels at once on two cores took 9 minutes to reach the first trace, where one alone passed in 95 s and, in a busier period, in 500 s, so a small machine now boots them in turn.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Linux and OVN (linux.md)
+
+`hoptrace agent linux` makes a Linux host a full hop: it starts traces, logs arrivals, departures and drops with their
+reasons, and keeps flow counters, for IPv4 and IPv6. It attaches eBPF programs around the kernel's datapath, which may be
+OVN, kernel Open vSwitch, a bridge or routing, and changes no flow, route or rule of it. It leaves one tc filter on each underlay interface.
+The tunnels are VXLAN or Geneve, on any UDP port.
+
+| kernel, with BTF | what is proven |
+|---|---|
+| 6.6 or later | Everything below |
+| 6.1 to 6.5 | No drop inside Open vSwitch, except after an upcall: other such packets are unproven, and the verdict is `records_incomplete` |
+| Before 6.1, without a backport of `BPF_F_TUNINFO_FLAGS` | Nothing: the agent refuses to start |
+
+### Without OVN (linux.md)
+
+Both files are read again at each refresh, and add to what `--ovn` finds. A denial by nftables names the chain and the rule,
+with its comment, by its number in `iptables-nft` or else by its handle. `rule_id` is its comment in nftables, or else its handle. A chain's policy or final catch-all rule is a default deny. If a rule of that table was deleted before the agent had recorded the drop, as in a reload, or several rules dropped copies of the packet, the denial has no rule.
+For that the agent adds the tables `inet hoptrace` and `bridge hoptrace`, which turn on
+rule tracing for marked packets, and runs `nft`. With `--nftables=false`, without `nft`, and for iptables-legacy and ingress chains, the drop is `netfilter`, without a rule.
+
+### Flags (linux.md)
+
+| flag | default | meaning |
+|---|---|---|
+| `--switch-id`, `--certificate-directory`, `--listen-address` | required | As in the inventory. With `--enrolment-server` and `--join-token-file` the agent enrols. |
+| `--ovn`, `--peers-file`, `--ports-file` | one of the first two | The sources of peers and ports. |
+| `--ovn-northbound` | `$OVN_NB_DB` | The northbound database's addresses, for the IDs of ACLs. |
+| `--run-directory` | `/var/run/openvswitch` | The sockets of Open vSwitch. |
+| `--tunnel-interface` | | Interfaces that send Geneve from tunnel metadata. Those of type `geneve` are found. |
+| `--ring-kib` | 16384 | The kernel's buffer of events. It holds about 26,000 marked packets while the agent is paused. |
+| `--fingerprint-count` | 1048576 | The entries of each of the two rings of fingerprints, at 24 bytes each. |
+| `--refresh-interval` | 2s | How often interfaces, peers and ports are read. |
+| `--refusal-period` | 0 | For how long an agent that refuses its host at its start tells `hoptrace check` why, before it exits. The unit sets 20s. |
+| `--record-file` | | A file on a tmpfs in which records outlive a restart. The unit sets it. |
+| `--metrics-address` | off | Serves `/metrics`, without TLS or authentication. |
+| `--arm-ahead` | true | With false, a hop keeps records only for traces that a collector has subscribed to, and detaches its tracepoints 2 to 6 s after the last. An idle host costs less, and a trace waits for its hops to be armed. |
+
+### Hooks (linux.md)
+
+| hook | job |
+|---|---|
+| tc ingress of a port | Matches and counts, and takes the one mark that the agent has offered to each sampler |
+| tc ingress of the underlay | Verifies the mark or restores the TTL, and counts. A packet for another host's address, as a flooded one, is no arrival. |
+| tc ingress of a tunnel interface | Finds the marked segment after receive offload, and reports a marked packet that came by an omitted underlay interface |
+| tc egress of the Geneve interface | Appends the option to the tunnel metadata, if it fits the path's MTU and the destination is a peer |
+| tc egress of a port or the underlay | Counts the packets that enter the qdisc, reports a marked one, and restores the C bit or sets the compact mark |
+| `net_dev_start_xmit`, `net_dev_xmit` | Count and log `leave`, after the qdisc and only if the driver has accepted the packet. For a port that is a VLAN, a bond, a bridge or a tunnel, that is the driver below it. |
+| `ovs_dp_upcall`, with `--ovn` | Reports a marked packet that Open vSwitch gives to user space. The module cannot be unloaded meanwhile. |
+| `kfree_skb` | Reports the drop of a marked packet with the kernel's reason, and counts a qdisc's drops |
+
+Between the hooks a marked packet carries a slot number in `skb->mark`, which survives NAT, copies and upcalls. A slot is free 50 ms after its
+packet's last send or drop, or when that packet becomes a gap. Without a free slot a packet is not marked, or its arrival is a gap. No program
+changes an unmarked packet. The tracepoints ignore other network namespaces. A watermark follows an RCU grace period, and
+waits for each marked packet that has arrived to have an outcome. It waits up to 1 s for unmarked packets of the trace's flows in a qdisc. The NIC's receive ring counts as part of the link.
+
+The kernel may skip a tracepoint's program, but never a tc program. A count of leaving packets is therefore given only if every
+earlier packet that entered the qdisc was seen to be sent or dropped; otherwise the verdict's counts are partial. A port that sends on other interfaces counts the packets that enter it, and gives
+that count only while it and those interfaces are up, and have dropped and queued no packet of any flow. Pings are counted by their
+identifiers, and a trace uses the counters of the first ping that it marks.
+
+| situation | reported as |
+|---|---|
+| Full qdisc or TAP ring, no route, a blackhole route, no neighbor, TTL, MTU, link down, meter | A drop with that reason. A shaper is named with its rate. |
+| Other drops for which the kernel gives a reason | A drop with its reason, and the kernel's name for it in `detail` |
+| Netfilter drops a packet without a connection while the connection tracking table is full | `connection_table_full`. The agent then adds the table `inet hoptrace_exemption`, which exempts a collector's repeated SYN from tracking. The host's firewall must accept the agent's port in any connection state. |
+| No event for 4 s, or for 30 s in a qdisc: an upcall that no rule of OVN explains, an erased `skb->mark`, an unlisted port, a packet that a socket of the host accepts, a skipped tracepoint, a fragment that waits for reassembly | Gap. It hides no arrival, so the link to the host can still be named. |
+| The drop of a flooded or mirrored copy, or beside one that left | A drop with the port for which it was bound. The drop of a copy for another port than the destination's is never the cause of a loss. |
+| A bridge floods a frame, and omits a port that is down | `port_down` at that port, from the next refresh on |
+| A drop while another copy left by an unlisted interface; a frame for another Ethernet address at a promiscuous interface | Gap |
+| A full event buffer; a drop by netfilter whose verdict a full socket has lost; a mark from an address that is no peer | Gap. On OVN, a packet with the 16-byte mark from an address without a tunnel is dropped as `unknown_tunnel_source`. |
+| The agent is paused | Marks are forwarded, and logged later with their times. A first hop marks one more packet, and reports a stall. |
+| The agent exits or crashes | Forwarding goes on, without marks, and the trace sees a restart. Before 6.6 the programs of a crashed agent keep running until the next one replaces them. |
+
+### The underlay's MTU (linux.md)
+
+The Geneve option adds 20 bytes, and the underlay may carry less than the host's interfaces. The agent therefore measures the MTU toward a peer with ICMP echo requests that
+must not be fragmented: at once if it has at most 256 peers, and every 30 s while it sends that peer marked packets or packets of about 1,000 bytes or more. A packet that only the option
+would take above that MTU gets the compact mark, and so does one above `--min-underlay-mtu` until the peer has answered.
+A few more requests check each of up to 256 paths with such large packets before a sampler opens, which delays that by a round trip and at most 4 s, and twice a second while the path has large marked packets. A path that is down or congested keeps its MTU.
+The `leave` record of such a packet waits for the next check. If the MTU has fallen, the packet is a gap, because its mark may have caused its loss.
+
+If a link still loses only marked packets, marking stops once the counts show that, which takes at least 12 of them and unmarked packets between them.
+The verdict is `mark_lost` with `is_caused_by_tracing`, and names nobody. If every packet of the flow is marked, the counts equal those of a dead link, and the link is named.
+
+### Probes (linux.md)
+
+The agent discards every probe that arrives, and the kernel each with the protocol type of probes. So that no other reaches a guest while it is stopped, it also adds the tc filter `hoptrace-probes` to the ingress of each underlay interface
+or to its shared block, and a `clsact` qdisc if there is none. The filter has the first priority from 8 to 23 that no other uses. If it cannot be added, the agent logs that and tries again at each refresh.
+Both stay after it exits, until a reboot or `tc filter del dev eth0 ingress priority N`. At its start the agent removes the filter `hoptrace-marks` of 0.3.0.
+
+### Limits (linux.md)
+
+- An offloaded buffer of UDP or of a guest's own tunnel is counted and never marked, and so is one of TCP that is not split or whose trace filters by flags.
+  Its loss shows in the flow counters, as rare loss, or else the verdict is `sample_incomplete`.
+- Fragments with compact marks give `records_incomplete` at a host that reassembles them, as connection tracking does.
+- A receiving OVN host without a running agent does not restore the TTL, so its receive offload may let later segments overtake a marked one.
+- Open vSwitch's cached flows match the size of the Geneve options, so the first marked packet of a flow takes an upcall at the receiver, and is lost while `ovs-vswitchd` is down.
+- It sends no probes: a trace with `--probe` ends at once as `hop_not_armed`, and says why. A probe from another switch ends here with a gap.
+  Connection tracking would keep state for a probe, and a rule that rejects it would reset the tenant's connection.
+- The agent does not follow deliveries, so a connection's replies are watched only after its first marked delivery has been reported, except for an idle flow between two NICs of one network. Any other single query, short translated
+  connections such as a repeated `ping -c 1` behind a NAT, and more than 16 translated connections give `sample_incomplete` for the replies. `--direction forward` avoids that.
+- The tunnel metadata must be set before a packet reaches the Geneve interface. If an egress filter there sets it, the packet gets the compact mark.
+- A port has at most 32 samplers for one selector, 64 that may match one packet, and 16 combinations of prefix lengths and wildcard ports. A host has 65,536 flow
+  counters, and 16 such combinations for the counters of prefixes. A peer with several tunnel addresses has none.
+- While a rule of nftables or iptables, a tc filter, an xfrm policy or a flow of Open vSwitch reads its bits of `skb->mark`, other than to compare them with a value that no marked packet can have, the agent logs that rule and uses `skb->tc_index`, for 1,023 slots. It then also gives a marked packet an `skb->priority` until it is forwarded, by which nftables selects it. Beside Open vSwitch, such a tc filter or a program it does not, and a denial by nftables has no rule. A packet
+  that a tc filter accepts or that Open vSwitch passes to user space is a gap. If any tc filter mirrors packets, no drop is proven. Another eBPF program on an interface counts as such a reader, unless `--mark-safe-interface` names that interface.
+- A change of nftables, a tc filter, a routing rule or an xfrm policy starts a refresh. Any other new reader is found at the next one. An eBPF program on a route or a netfilter hook, and one that reads `skb->tc_index`, are not found.
+- The agent lists the flows and groups of Open vSwitch at each refresh, for actions on `pkt_mark`, and skips one refresh for every 5,000 flows. With `--ovn`, it lists only the flows of `br-int` that have no cookie. A bridge that has never answered within 1 s counts as a reader.
+- It also uses `skb->tc_index` if the route to a peer has several next hops and `fib_multipath_hash_policy` uses ports, or if a VXLAN interface has `gbp`.
+- Before 6.6 it uses tc filters in a `clsact` qdisc, which excludes an `ingress` qdisc. At the refresh after Open vSwitch gets an ingress rate limit for a port, the agent removes its qdisc, has the limit applied, and logs that.
+  That port cannot be traced until the limit ends. The agent also removes an empty `clsact` qdisc at its exit. That of a killed agent blocks a new limit until the next agent runs.
+- Tested on veth interfaces with OVN 23.03 and 25.03, and not with physical NICs or IPsec.
+
+### Tests (linux.md)
+
+| what | command, as root |
+|---|---|
+| The conformance suite in both arming modes, drop reasons, offloads, a bridge, VXLAN, refusals | `go test ./internal/datapath/linux` |
+| Bulk TCP, HTTP, UDP and ping with five faults on VXLAN, and full-size packets with four on OVN | `go test -tags reproducers ./reproducers -run Reproducers/connectors/matrix` |
+| Six hosts with real guests, scored against captures | `hoptrace-lab run linux` |
+| Two OVN hosts with ACLs, load balancers, a router and both IP versions as the underlay, under QEMU, on each kernel in `$HOPTRACE_KERNEL_ROOT/boot` | `go test ./internal/lab/realnet/ovntest` |
+
+`.ci/run` unpacks Debian's 6.12 kernel for the last one, and with 8 cores or more also 6.1. Each test skips, and says why, where it cannot run.
+Every harness compares the guests' own packet counts. The OVN hosts have default MTUs and offloads, and a link that loses, reorders or strips the packets of some flows.
+In the emulated machine, a real-time thread on each CPU measures when the host stalls it. A healthy trace may be inconclusive only if such stalls cover at least half of the
+outage or pause that its verdict names.
+
+### Cost (linux.md)
+
+On an otherwise idle 32-core AMD EPYC VM with Linux 7.3.
+
+| one tc program on an unmarked packet: `go test ./internal/datapath/linux/hooks -bench .`, median of 3 runs | ns |
+|---|---|
+| An empty program | 30 |
+| Idle, at a port; on the underlay | 32; 36 |
+| Another flow at a port with 5,000 samplers; on the underlay in a traced network | 50; 47 |
+| The traced flow, at its port; on the underlay with a requested counter | 282; 351 |
+
+`go test ./internal/datapath/linux -run '^$' -bench Path -benchtime 5x -v` measures from guest to guest across two hosts on one kernel. A packet there passes
+16 tracepoint programs, where two machines would run 6. The modes alternate. Each figure is the median of three runs' medians of five rounds, with the range of those three.
+
+| agents | iperf3, Gbit/s | 1,000 packets a second, one at a time | p50 delay, µs | p99 delay, µs |
+|---|---|---|---|---|
+| Off | 9.2 (9.2 to 9.4) | 71.2 (71.0 to 73.0) | 12.64 (12.61 to 12.65) | 23.9 (23.6 to 24.1) |
+| Empty programs at the same hooks | 9.1 (9.0 to 9.4) | 66.0 (62.0 to 66.1) | 14.08 (14.05 to 14.11) | 25.6 (24.1 to 27.2) |
+| Idle | 9.1 (8.2 to 9.4) | 63.7 (63.0 to 65.0) | 14.26 (14.24 to 14.29) | 27.2 (26.6 to 28.4) |
+| Idle, with `--arm-ahead=false` | 9.4 (8.9 to 9.6) | 66.7 (63.3 to 68.9) | 12.96 (12.94 to 13.51) | 25.6 (24.8 to 25.7) |
+| Tracing another flow of these guests | 9.0 (7.6 to 9.0) | 62.3 (58.5 to 62.5) | 14.77 (14.76 to 14.83) | 29.2 (27.6 to 29.9) |
+| Tracing these flows | 8.1 (7.9 to 8.3) | 54.4 (51.9 to 55.2) | 16.90 (16.89 to 16.91) | 35.6 (33.0 to 36.9) |
+
+Throughput and packet rate vary by 10% between rounds; the p50 delay is the precise figure. By it, idle agents cost a small packet 13%, of which empty programs account for 11.4 points, and
+2.5% without their tracepoints. The figures are with `--nftables=false`, and without the probe filter and the ingress program of the Geneve interface, for Geneve without split buffers.
+
+With split buffers, on 4 cores of a busy Xeon VM (medians of 3 to 5 rounds, which vary by 30%):
+
+| tunnel | iperf3 without agents; traced, Gbit/s | p99 delay of a 32 KB write without agents; traced, µs |
+|---|---|---|
+| Geneve, whole buffers on the link | 21.7; 18.3 | 30; 46 |
+| VXLAN, single segments on the link | 5.1; 3.6 | 94; 153 |
+| The same, with receive offload on the underlay interface | 6.6; 4.9 | 100; 145 |
+
+On VXLAN, idle agents account for about 17 of those 25 to 31%. Their tracepoints also run for each segment that the test's router sends, on the same kernel.

@@ -79,3 +79,18 @@ was 126 to 148 µs before and 150 to 195 µs after, against 88 to 101. The goal 
 - The fragments of a datagram arrive as separate compact visits. A host that reassembles them keeps one slot, and the others become gaps.
 - Physical NICs, and the depth of the transmit recursion over a VLAN on a bond, are not tested.
 - In a bridge that stands in for the macvlan interface, the host's own bridge rules see the segments.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### The compact mark (linux.md)
+
+A packet that cannot take the Geneve option leaves with the compact mark. That needs an outer TTL from 32 to 160, or of at least 224, and no `ttl inherit` on that UDP port.
+Give a route with `encap ip` a `ttl`, because Geneve sends 0 otherwise. A compact mark from an address that is no peer, or beyond 10,000 a second from one peer, is a gap in all traces of the host.
+Such a packet counts as unmarked in the receive counters and the fingerprints, and so does one whose flow no trace has claimed.
+
+One random segment of a TCP buffer takes the mark. The agent splits that buffer in the interfaces `hoptrace-split`, `hoptrace-out` and `hoptrace-peer`, which it adds and removes: a macvlan interface, or without
+that driver a bridge, on a veth pair. The segments keep their order, are delayed, and each take an entry of the underlay's qdisc. Buffers therefore take no marks, and the agent logs why, unless at the last refresh each such qdisc
+limited bytes, or had 1,000 entries for a flow, was at most half full and had dropped nothing. `fq` has 100 by default; raise its `flow_limit`.
+The programs also read the interface's qdiscs before each split. If one is then more than half full, the buffer leaves whole, and its mark is missing. That also happens with more than 512 transmit queues.

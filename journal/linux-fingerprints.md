@@ -42,3 +42,14 @@ Two hosts with Geneve and default MTUs, on Linux 6.12 under QEMU, with netem bet
 I expected 0.3.0 to name none of these, as in the simulation. It failed only with the larger delays. `TestOVN` has a relay instead of netem, because it also strips marks. Its lossy link is named by the earlier rules too, so it guards the fingerprints only now that those are deleted.
 
 One healthy TCP flow with bursts gave `unsampled_loss` for 3 packets in its first second, although the guests lost none. The likely cause, not confirmed, is that they overtook the first marked packet during its upcall, and so preceded the port's counter.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Fingerprints (linux.md)
+
+The programs keep the fingerprints of a traced flow's unmarked tunnel packets in the kernel: at the underlay's ingress, and once its driver has
+accepted a packet. A TCP buffer of several segments is one entry. All traces share two rings. The first 1,000 entries a second of a link, on each CPU, go to one
+and the rest to the other, so a busy flow does not overwrite a quiet one. A link's loss is named only if the rings still have about the last 6 s: by default, up to 170,000 entries a second on a host.
+An offloaded buffer of UDP, or of a guest's own tunnel, has no fingerprint, so the marks that vanished before it stay unverified.

@@ -126,7 +126,7 @@ The 22 misses of `reboots` with seed 101:
 | **Declare the first IDs provisional, and let later packets replace them** | It is the rerun that the verdict would ask for, made within the same cap. |
 
 The first table of this entry rejected that: "a packet that a restarting hop really dropped would vanish". Three things have changed. Grants declare the packets beforehand, the headline discloses the restart of a first or last hop,
-and counts show what a hop in the middle lost. So packets are replaced only where the disclosed time or exact counts account for them ([verdicts.md](../docs/verdicts.md#replaced-packets)). The last 66 IDs are never provisional, so a fault that lasts still shows.
+and counts show what a hop in the middle lost. So packets are replaced only where the disclosed time or exact counts account for them ([verdicts.md](../internal/verdict/README.md#replaced-packets)). The last 66 IDs are never provisional, so a fault that lasts still shows.
 They also replace "half of the cap" as the second grant, so a trace makes as many writes as before. The cost is that a reboot of the first hop may void 234 IDs instead of 150.
 
 The checker had accepted any declared packet. It now requires of a provisional one a real restart or unarmed hop, a mark outside the covered time unless it was delivered, and enough later deliveries.

@@ -36,3 +36,18 @@ reasons, details and caveats that the simulation rarely gives.
 
 Partial counts omit a connection that loses every packet, because it has no second anchor. Counts that miss fewer packets than the marks that were lost there now read
 "partly counted". "687 s after arming" was the age of a standing rule; a watermark is now dated from the trace's first record.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### The lead (verdicts.md)
+
+A verdict begins with four lines of at most 25 words, the same on the command line, on the page and in the API's `lead`. cli.md has an example.
+
+| line | content |
+|---|---|
+| `what` | One figure for the loss in the sampled period: the flow's rate if its counts are complete, and otherwise the sampled packets. |
+| `where` | The largest group of packets that was not shown delivered, then other sites. For `no_loss`, what it does not cover. |
+| `action` | Who acts, and how. |
+| `customer` | Text to pass on. It has no name, address or number. |

@@ -48,3 +48,11 @@ Every distinct headline of `cases-sampling`, `cases-hops` and `cases-links` was 
 | "142 of 752 packets missing, 142 of them at router-7" | "all at router-7" |
 | Two next steps for one full queue, for its loss and for its delay; two for replies that were not traced | One each |
 | A link that turned slow just before the deadline: "rerun with a lower rate" | That the packets may have been late or lost on that link |
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Drop reasons (verdicts.md)
+
+A site without a reason that loses only packets above the size of every delivered one is reported as an MTU black hole, with both sizes, if chance gives that less than once in 1,000 samples.

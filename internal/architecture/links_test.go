@@ -38,7 +38,7 @@ func listAnchors(t *testing.T, filePath string) (anchors []string) {
 
 func TestLinksOfTheManualWorkInThePackage(t *testing.T) {
 	var pages []string
-	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "journal/bugs/README.md", "scenarios/README.md", "internal/lab/checker/README.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "journal/bugs/README.md", "scenarios/README.md", "internal/lab/checker/README.md", "internal/verdict/README.md"} {
 		matches, err := fs.Glob(repository, pattern)
 		testrequire.NoError(t, err)
 		pages = append(pages, matches...)

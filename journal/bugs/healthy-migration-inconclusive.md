@@ -6,7 +6,7 @@
 
 **Cause.** Nothing marks or counts the flow until the new switch has a sampler, and that gap lay inside the period.
 
-**Fix.** The sample [begins again](../../docs/verdicts.md#replaced-packets) after the gap, if the earlier packets are provisional and no count misses a packet. `sample_restart` and the headline say so.
+**Fix.** The sample [begins again](../../internal/verdict/README.md#replaced-packets) after the gap, if the earlier packets are provisional and no count misses a packet. `sample_restart` and the headline say so.
 
 **Test.** `TestSampleBeginsAgainAfterAnInterruption`, and the reproducer.
 
