@@ -30,8 +30,11 @@ noise. A small gain is therefore given as a share of a `perf` profile, or as a c
 | A connection releases its parsed certificate | 20 of 185 MB of the live heap at full size, by that profile |
 | Compact leaves indexed by fingerprint, without pointers | Joining took 2.2 ms of a trace of `default-overlays`, and takes 1.0. The index allocated 270 KiB a trace, and allocates 44 |
 | Only ambiguous packets are attributed | 12.8 to 8.5 ms in `default-overlays`, and 2,261 to 788 KiB. One slow arrival had made every summary match all marks again |
+| A slow arrival is attributed in place once its sender's watermark covers it | 9.31 to 8.52 ms and 621 to 524 KiB in an overloaded small `zone-loss`, with the next row. Under overload no arrival is prompt, so the previous row had not helped there |
+| GOGC leaves room for the scanned heap, or for 8 s of allocations | Not measured alone. Full `zone-loss` had spent 49% on garbage collection at a GOGC of 40 |
+| A trace retries its dead switches together every 10 s, and an attachment that waits only for them advances every 5 s | 6.64 to 6.27 ms in `zone-loss` at a scale of 0.02, one run. Each timeout of a dial had made every trace repeat its request: 35 to 52 failures a trace |
 
-The two changes for compact marks gave the same outcome counts and misses in 2,000 schedules. With the fewer advances, 1,500 full-size schedules stayed at 96.967% conclusive.
+The three changes for compact marks each gave the same outcome counts and misses in 2,000 schedules. With the fewer advances, 1,500 full-size schedules stayed at 96.967% conclusive.
 
 ## Rejected
 

@@ -87,6 +87,22 @@ func TestVisitJoinsTheLeaveWithItsKey(t *testing.T) {
 	}
 }
 
+func TestSlowArrivalIsAmbiguousUntilItsSenderHasReported(t *testing.T) {
+	log := visitCase{peer: "a", fingerprint: sentFingerprint, delay: time.Second}.buildLog(t, true)
+	expectAttribution := func(situation string, expectedAmbiguous bool, expectedRecordCount int) {
+		t.Helper()
+		log.attributeVisits(int64(5 * time.Second))
+		isAmbiguous, records := log.join.ambiguousIDs.Contains(sentPacketID), log.sortByPacket().packets[sentPacketID]
+		if isAmbiguous != expectedAmbiguous || len(records) != expectedRecordCount {
+			t.Errorf("%s: ambiguous = %t with %d records, expected %t with %d", situation, isAmbiguous, len(records), expectedAmbiguous, expectedRecordCount)
+		}
+	}
+	expectAttribution("without a watermark", true, 1)
+	testrequire.NoError(t, log.AddBatch("a", &pb.RecordBatch{Tag: 1, Epoch: 1, Watermark: &pb.Watermark{Time: int64(2 * leaveTime), RecordCount: 1}}))
+	expectAttribution("with a watermark", true, 2)
+	expectAttribution("in a later summary", false, 2)
+}
+
 func TestWatermarkFromBeforeAJoinedReplayIsIgnored(t *testing.T) {
 	log := visitCase{peer: "a", fingerprint: sentFingerprint}.buildLog(t, true)
 	for recordCount, expectedPassed := range []bool{false, true} {
