@@ -78,3 +78,18 @@ docs/cli.md has the table: every option through every interface, on a million VM
 | The command line's start-up | About 15 ms more than `curl` | Nothing. Package initialization takes 14 ms in all, and no package more than 1.3 ms. |
 
 Wording a verdict for the API takes 18 to 52 µs (`BenchmarkAPIWording`, busy machine).
+
+## Faults that a test in Chromium found
+
+| fault | options | choice |
+|---|---|---|
+| A cancellation or a form at a dead controller ends in the browser's error page | Post with `fetch` and retry; ask for the icon first, and then submit | The icon. Every answer still arrives as a page, and one function serves all forms. It costs a round trip, and a controller that dies between the two requests still gives the error page. |
+| A double click reads "No new trace was started" | Disable the button; omit the notice for a trace under 5 s old | The latter, which also works without the script. |
+| Refusals have the API's names | A field path in each error; the error's first word | The first word. Every refusal of a request already begins with its field. Quoted values are left as typed. |
+| A pasted reply from a load balancer is refused | Reverse every SYN-ACK; put the request's flow in the refusal | The refusal. Most reply lines have no signature, and a program that pastes a SYN-ACK would have got another direction than in 0.3.0. |
+| The list of an incident does not name it | Group the verdicts again; carry the title in the link | The link. A group's key depends on the start of its period, and grouping is the page's most expensive read. Whoever writes a link can therefore choose its title. |
+| `12345` does not find `INC0012345` | Split every word at its digits; add the number of a word that has only letters before it | The added number. A split would change existing terms, and cut a UUID into about 20. |
+| `10.0.0.7` finds `10.7.0.10` | A term for each address; compare the order when the record is read | The order, so old rows need nothing. Notes with the same numbers are read in vain, which shortens pages. |
+| Rows of 0.3.0 lack the new terms | A rebuild; the pass that added the folded terms | The pass, with a position of its own, so that lists by tenant stay narrow meanwhile. 0.3.0 keeps that position as an unknown field, so the manifest says who wrote it. Old verdicts join no incident of `hop_restarted` or `nic_not_found`. |
+
+Screenshots showed an axis with one label four times, a plot that was one block of amber, and a navigation bar that wrapped at 390 px.

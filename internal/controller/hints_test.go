@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/curiocloud/hoptrace/internal/controller"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -93,5 +94,14 @@ func TestOversizedFailoverGroupIsRefused(t *testing.T) {
 	_, err := startWithGroups(t, 1, 1025).createTrace(t.Context(), newRequest("client", "10.0.0.1", "198.51.100.1"), "")
 	if connect.CodeOf(err) != connect.CodeFailedPrecondition || !strings.Contains(err.Error(), `failover_group "group-0" has 1025 switches`) {
 		t.Errorf("error = %v, expected failed_precondition with the group and its size", err)
+	}
+}
+
+func TestRefusedReplyIsAnsweredWithItsRequest(t *testing.T) {
+	t.Parallel()
+	server, reply := startWithInventory(t, controller.Config{}), newRequest("vm-3", "172.16.0.1", "10.0.2.9")
+	reply.Flow.SourcePort, reply.Flow.DestinationPort = new(uint32(443)), new(uint32(51514))
+	if _, err := server.createTrace(t.Context(), reply, ""); err == nil || !strings.Contains(err.Error(), `"tcp 10.0.2.9:51514 -> 172.16.0.1:443"`) {
+		t.Errorf("error = %v, expected one with the flow of the request", err)
 	}
 }

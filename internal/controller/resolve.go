@@ -161,8 +161,9 @@ func (r *resolver) resolveInbound(ctx context.Context, selector flow.Selector) e
 	}
 	if len(sources) == 0 {
 		if len(r.network.GetGatewayIds()) == 0 {
-			return newInvalidArgument("flow.source_address is %s, but no single NIC of network %q has it, and the network has no gateway",
-				selector.Proto().GetSourceAddress(), r.network.GetId())
+			return newInvalidArgument("flow.source_address is %s, but no single NIC of network %q has it, and the network has no gateway; "+
+				"if the flow is a reply, as from a load balancer, trace its request with both directions: %q",
+				selector.Proto().GetSourceAddress(), r.network.GetId(), selector.Reverse())
 		}
 		if err := r.addGatewayOrigins(ctx, selector); err != nil {
 			return err

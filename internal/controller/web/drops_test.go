@@ -25,7 +25,8 @@ func TestBrowserPlotsDrops(t *testing.T) {
 	tab.signIn("/drops?vm=vm-42&since=12h", apitest.TracerToken)
 	tab.waitForText(".drops", "The highest bar is 4570 packets in 3 minutes.")
 	tab.waitForCount(".timeline .loss", 11)
-	tab.waitForCount(".timeline .unproven", 2)
+	tab.waitForCount(".timeline .unproven", 1)
+	tab.waitForText(".drops:not(:has(.timeline)) .periods", "unknown: the agent does not answer")
 	tab.waitForCount("main img", 0)
 	// The bar of 03:00 begins in the middle of the 12 hours.
 	tab.waitUntil(`(() => {

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -17,7 +18,11 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-const recentTraceCount = 8
+const (
+	recentTraceCount = 8
+	// maxDoubleClickAge is the age up to which the trace of a form that is submitted again counts as new.
+	maxDoubleClickAge = 5 * time.Second
+)
 
 type formPage struct {
 	frame
@@ -31,27 +36,30 @@ type formPage struct {
 	Echo    flowEcho
 	// NeedsConfirmation says that the form was not submitted, because Echo has notices that had not been shown.
 	NeedsConfirmation bool
+	// InvalidInput names the input that Error is about, if any.
+	InvalidInput string
 }
 
 // formInput is a field with its value.
 type formInput struct {
 	requesttext.Field
-	Value string
+	Value               string
+	IsInvalid, HasFocus bool
 }
 
 // ListInputs returns the inputs of section.
 func (p *formPage) ListInputs(section requesttext.FormSection) (inputs []formInput) {
 	for _, field := range requesttext.Fields {
 		if field.Section == section {
-			inputs = append(inputs, formInput{field, p.Fields[field.Name]})
+			inputs = append(inputs, formInput{field, p.Fields[field.Name], field.Name == p.InvalidInput, field.Name == cmp.Or(p.InvalidInput, "vm")})
 		}
 	}
 	return inputs
 }
 
-// HasValueIn reports whether an input of section is not empty.
+// HasValueIn reports whether an input of section is not empty, or is invalid.
 func (p *formPage) HasValueIn(section requesttext.FormSection) bool {
-	return slices.ContainsFunc(p.ListInputs(section), func(input formInput) bool { return input.Value != "" })
+	return slices.ContainsFunc(p.ListInputs(section), func(input formInput) bool { return input.Value != "" || input.IsInvalid })
 }
 
 func readFields(values url.Values) map[string]string {
@@ -125,7 +133,7 @@ func (s *server) createTrace(writer http.ResponseWriter, request *http.Request) 
 	traceRequest, notices, err := requesttext.Parse(page.Fields, &pb.TraceRequest{})
 	if err != nil {
 		page.Nonce = client.NewIdempotencyKey()
-		render(s, writer, page.fail(markInvalid(err)), "form", page)
+		render(s, writer, page.refuse(markInvalid(err), "flow"), "form", page)
 		return nil
 	}
 	// The echo may not have been shown: it needs JavaScript and a moment. No condition is ignored without being shown.
@@ -148,8 +156,8 @@ func (s *server) createTrace(writer http.ResponseWriter, request *http.Request) 
 		if code := connect.CodeOf(err); code == connect.CodeInvalidArgument || code == connect.CodeFailedPrecondition {
 			page.Nonce = client.NewIdempotencyKey()
 		}
-		render(s, writer, page.fail(err), "form", page)
-	case response.Msg.GetIsRepeated():
+		render(s, writer, page.refuse(err, ""), "form", page)
+	case response.Msg.GetIsRepeated() && time.Since(response.Msg.GetTrace().GetSubmitTime().AsTime()).Abs() > maxDoubleClickAge:
 		// A browser's history can bring a nonce back long after its trace, which may predate the repair that is to be checked.
 		http.Redirect(writer, request, formatTracePath(response.Msg.GetTrace().GetId())+"?repeated=true", http.StatusSeeOther)
 	default:

@@ -22,6 +22,7 @@ import (
 
 const (
 	maxFormBytes          = 64 << 10
+	exportPattern         = "GET /traces/{id}/export"
 	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 		"form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
 )
@@ -81,7 +82,7 @@ func NewHandler(service Service, authenticator auth.Authenticator, signOuts Sign
 		"POST /traces":             s.createTrace,
 		"GET /traces":              s.showHistory,
 		"GET /traces/{id}":         s.showTrace,
-		"GET /traces/{id}/export":  s.exportTrace,
+		exportPattern:              s.exportTrace,
 		"POST /traces/{id}/cancel": s.cancelTrace,
 		"GET /check":               s.showCheck,
 		"GET /drops":               s.showDrops,

@@ -44,7 +44,12 @@ type historyPage struct {
 // showHistory lists the traces that match the query. A VM field that holds a trace ID or a link opens that trace.
 func (s *server) showHistory(writer http.ResponseWriter, request *http.Request) error {
 	page := historyPage{frame: newFrame(request, "History", "history"), Query: request.Form}
-	filter, err := parseFilter(request.Form)
+	// Every page of one search reads an age, or "today", from the same instant.
+	searchTime, err := time.Parse(time.RFC3339Nano, request.Form.Get("search_time"))
+	if err != nil {
+		searchTime = time.Now()
+	}
+	filter, err := parseFilter(request.Form, searchTime)
 	if err != nil {
 		render(s, writer, page.fail(markInvalid(err)), "history", &page)
 		return nil
@@ -70,6 +75,7 @@ func (s *server) showHistory(writer http.ResponseWriter, request *http.Request) 
 	if token := response.GetNextPageToken(); token != "" {
 		next := maps.Clone(request.Form)
 		next.Set("page", token)
+		next.Set("search_time", searchTime.UTC().Format(time.RFC3339Nano))
 		page.NextURL = "/traces?" + next.Encode()
 	}
 	render(s, writer, http.StatusOK, "history", page)
@@ -91,10 +97,10 @@ func (s *server) listTraces(ctx context.Context, filter *pb.ListTracesRequest) (
 	}
 }
 
-// filterNames are the query parameters that parseFilter reads.
-var filterNames = []string{"vm", "tenant", "switch", "submitter", "note", "outcome", "since", "until", "incident", "verdict_since", "page"}
+// filterNames are the query parameters that showHistory reads.
+var filterNames = []string{"vm", "tenant", "switch", "submitter", "note", "outcome", "since", "until", "incident", "verdict_since", "title", "page", "search_time"}
 
-func parseFilter(query url.Values) (*pb.ListTracesRequest, error) {
+func parseFilter(query url.Values, now time.Time) (*pb.ListTracesRequest, error) {
 	getValue := func(name string) string { return strings.TrimSpace(query.Get(name)) }
 	outcome := getValue("outcome")
 	filter := &pb.ListTracesRequest{
@@ -112,12 +118,14 @@ func parseFilter(query url.Values) (*pb.ListTracesRequest, error) {
 		}
 		filter.VerdictSince = timestamppb.New(instant)
 	}
-	return filter, requesttext.SetTimeRange(filter, getValue("since"), getValue("until"), time.Now())
+	return filter, requesttext.SetTimeRange(filter, getValue("since"), getValue("until"), now)
 }
 
 // formatIncidentURL returns the history of the traces that incident counts.
 func formatIncidentURL(incident *pb.Incident) string {
 	query := url.Values{"incident": {incident.GetKey()}, "verdict_since": {incident.GetFirstTime().AsTime().Format(time.RFC3339Nano)}}
+	query.Set("title", fmt.Sprintf("%s of %s, %.300s",
+		explain.FormatCount(incident.GetTraceCount(), "trace"), explain.FormatCount(incident.GetTenantCount(), "tenant"), explain.DescribeIncident(incident)))
 	switchID := cmp.Or(incident.GetSite().GetSwitchId(), incident.GetUnproven().GetSwitchId())
 	if cause := incident.GetCommonCause(); cause != nil {
 		switchID = cause.GetSwitchId()

@@ -34,7 +34,9 @@ func newSignInPage(request *http.Request, next string) signInPage {
 func (s *server) requireSession(handle pageHandler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		page := newSignInPage(request, "/")
-		if request.Method == http.MethodGet {
+		if request.Pattern == exportPattern {
+			page.Next = formatTracePath(request.PathValue("id")) + "?export=true" // A download would leave the sign-in form in the window.
+		} else if request.Method == http.MethodGet {
 			page.Next = request.URL.RequestURI()
 		} else if id := request.PathValue("id"); id != "" {
 			page.Next, page.IsCancellation = formatTracePath(id)+"?cancellation=unauthenticated", true

@@ -42,6 +42,8 @@ type tracePage struct {
 	Markdown string
 	// IsRepeated says that the form which led here had been submitted before, and started no trace.
 	IsRepeated bool
+	// StartsExport says that a link to the export led here, through the sign-in.
+	StartsExport bool
 	// Cancellation says what became of the request to cancel that led here, if one did.
 	Cancellation string
 }
@@ -61,7 +63,8 @@ func (s *server) showTrace(writer http.ResponseWriter, request *http.Request) er
 	}
 	page := tracePage{
 		frame: newFrame(request, explain.FormatStatus(trace)+": "+explain.FormatPort(trace), ""), Trace: trace,
-		Evidence: explain.BuildEvidenceTables(trace), Markdown: explain.FormatMarkdown(trace), Progress: buildProgress(&pb.WatchTraceResponse{Trace: trace}),
+		Evidence: explain.BuildEvidenceTables(trace), Markdown: explain.FormatMarkdownWith(trace, explain.FormLabels),
+		StartsExport: request.Form.Has("export"), Progress: buildProgress(&pb.WatchTraceResponse{Trace: trace}),
 	}
 	page.IsRepeated, page.Cancellation = request.Form.Has("repeated"), describeCancellation(request.Form.Get("cancellation"), trace)
 	for _, path := range explain.DescribePaths(trace) {

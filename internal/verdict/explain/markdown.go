@@ -45,7 +45,10 @@ func FormatMarkdownTable(header []string, rows [][]string) string {
 }
 
 // FormatMarkdown returns trace as a summary for a ticket.
-func FormatMarkdown(trace *pb.Trace) string {
+func FormatMarkdown(trace *pb.Trace) string { return FormatMarkdownWith(trace, FlagNames) }
+
+// FormatMarkdownWith takes names as FormatNextStepWith does.
+func FormatMarkdownWith(trace *pb.Trace, names OptionNames) string {
 	var builder strings.Builder
 	fmt.Fprintf(&builder, "### Trace %s: %s\n\n", EscapeMarkdown(trace.GetId()), FormatStatus(trace))
 	fmt.Fprintf(&builder, "**Flow:** %s\n\n", EscapeMarkdown(FormatSubject(trace)))
@@ -53,9 +56,9 @@ func FormatMarkdown(trace *pb.Trace) string {
 		lead := FormatLead(trace)
 		fmt.Fprintf(&builder, "- **What:** %s\n- **Where:** %s\n- **Action:** %s\n- **Customer:** %s\n\n",
 			EscapeMarkdown(lead.GetWhat()), EscapeMarkdown(lead.GetWhere()), EscapeMarkdown(lead.GetAction()), EscapeMarkdown(lead.GetCustomer()))
-		fmt.Fprintf(&builder, "**Verdict:** %s\n\n**Next step:** %s\n\n", EscapeMarkdown(FormatSummary(trace)), EscapeMarkdown(FormatNextStep(trace)))
+		fmt.Fprintf(&builder, "**Verdict:** %s\n\n**Next step:** %s\n\n", EscapeMarkdown(FormatSummary(trace)), EscapeMarkdown(FormatNextStepWith(trace, names)))
 	}
-	for _, notice := range ListNotices(&pb.WatchTraceResponse{Trace: trace}, FlagNames) {
+	for _, notice := range ListNotices(&pb.WatchTraceResponse{Trace: trace}, names) {
 		fmt.Fprintf(&builder, "**Provisional:** %s\n\n", EscapeMarkdown(notice.Text))
 	}
 	for _, report := range DescribeUnderlay(trace) {

@@ -5,6 +5,7 @@ const echoDelayMilliseconds = 150;
 const silenceTimeoutMilliseconds = 4000;
 const retryDelayMilliseconds = 1000;
 const probeTimeoutMilliseconds = 8000;
+const maxURLLength = 8000;
 const refreshDelayMilliseconds = 5000;
 const navigationTimeoutMilliseconds = 35000;
 
@@ -68,6 +69,37 @@ function retryWhenAvailable(url, action) {
 function resubmitWhenAvailable(form) {
   form.querySelector("[data-retry-notice]").hidden = false;
   retryWhenAvailable(form.dataset.retryProbe, () => form.submit());
+}
+
+// submitWhenServed sends form once, and only when a controller answers. The browser's error page would replace this one and
+// repeat nothing.
+function submitWhenServed(form) {
+  let isPending = false;
+  async function trySubmission(timeoutMilliseconds) {
+    const signal = AbortSignal.timeout(timeoutMilliseconds);
+    const response = await fetch("/static/icon.svg", { cache: "no-store", signal }).catch(() => null);
+    const isServed = response && !isProxyError(response);
+    document.getElementById("submission").hidden = isServed;
+    if (isServed) {
+      isPending = false;
+      form.submit();
+    } else {
+      setTimeout(() => trySubmission(signal.aborted ? 2 * timeoutMilliseconds : timeoutMilliseconds), retryDelayMilliseconds);
+    }
+  }
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    if (isPending) return;
+    isPending = isNavigating = true;
+    clearTimeout(navigationTimer);
+    trySubmission(silenceTimeoutMilliseconds);
+  });
+}
+
+// replacePostedEntry makes the history load form, which answers a POST, from a query. Going back to it would otherwise need that POST.
+function replacePostedEntry(form) {
+  const query = new URLSearchParams([...new FormData(form)].filter(([name, value]) => value && !["nonce", "rerun", "shown"].includes(name)));
+  history.replaceState(null, "", `${query}`.length < maxURLLength ? `/?${query}` : "/");
 }
 
 // guardForm keeps form from being sent if the server would refuse it unread, and shows the values that the browser restores.
@@ -175,6 +207,8 @@ if (location.pathname === "/sign-in") history.replaceState(null, "", "/");
 if ("reloads" in document.body.dataset) retryWhenAvailable(location.href, () => location.reload());
 document.querySelectorAll("[data-retry-probe]").forEach(resubmitWhenAvailable);
 document.querySelectorAll("[data-max-bytes]").forEach(guardForm);
+if (location.pathname === "/traces") document.querySelectorAll("[data-max-bytes]").forEach(replacePostedEntry);
+document.querySelectorAll("form[method=post]:not([action='/sign-in'])").forEach(submitWhenServed);
 document.querySelectorAll("#progress").forEach((container) => followProgress(container, silenceTimeoutMilliseconds));
 document.querySelectorAll("[data-refreshes]").forEach((container) => refreshPeriodically(container));
 document.querySelectorAll("#flow-echo").forEach((output) => echoFlow(output.closest("form"), output));
