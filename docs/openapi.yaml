@@ -2557,7 +2557,7 @@ components:
           type: boolean
           title: group_by_cause
           description: |-
-            Joins the incidents and unreachable switches that share an inferred cause, and adds those of hop_restarted, hop_stalled
+            Joins the incidents and unreachable switches that share an inferred cause, and adds those of hop_restarted, hop_stalled, nic_not_found
              and unsampled_loss.
       title: ListIncidentsRequest
       additionalProperties: false
@@ -2612,7 +2612,9 @@ components:
         switch_id:
           type: string
           title: switch_id
-          description: Traces that have this switch in a loss site, in a cause of hop_unreachable, hop_restarted, hop_stalled or unsampled_loss, or that wait for it.
+          description: |-
+            Traces that have this switch in a loss site, in an interruption, in a cause of hop_unreachable, hop_restarted, hop_stalled,
+             nic_not_found or unsampled_loss, or that wait for it.
         submitter:
           type: string
           title: submitter
@@ -2629,7 +2631,7 @@ components:
         note:
           type: string
           title: note
-          description: Traces whose note has every word of this text, in any letter case.
+          description: Traces whose note has every word of this text, in any letter case. An address must occur as a whole, and 12345 finds INC0012345.
         nic:
           type: string
           title: nic

@@ -30,4 +30,4 @@ The field is negative so that the agents of 0.3.0, which do not state it, get no
 ## Migration
 
 `store/migrate` has the versions of earlier stores and backups. `kv` calls it through `kv.Converter`, and a backup's reader returns only records of the current version.
-The second rows of `archive/foldedterms.go` stay with the indexer: they depend on a position in the index, and on no version.
+The second rows of `archive/missingterms.go` stay with the indexer: they depend on a position in the index, and on no version.

@@ -9,8 +9,8 @@ from .history import CONNECTION_FAULTS, History, Results
 from .network import list_hop_switches
 from .record import Json
 
-# A list by switch also has the traces with such a cause at that switch, or with unsampled_loss on a link from it.
-LISTED_REASONS = ("hop_unreachable", "hop_restarted", "hop_stalled", "unsampled_loss")
+# A list by switch also has the traces with such a cause at that switch, or with unsampled_loss on a link from it, or that it interrupted.
+LISTED_REASONS = ("hop_unreachable", "hop_restarted", "hop_stalled", "nic_not_found", "unsampled_loss")
 
 
 def list_sites(trace: Json) -> list[Json]:
@@ -27,6 +27,7 @@ def matches_filters(trace: Json, filters: Json) -> bool:
     named = {site["switch_id"] for site in list_sites(trace)} | {site["previous_switch_id"] for site in list_sites(trace) if site["kind"] == "before_hop"}
     named |= {cause.get("switch_id") for cause in list_causes(trace) if cause["reason"] in LISTED_REASONS}
     named |= {cause.get("last_seen_switch_id") for cause in list_causes(trace) if cause["reason"] == "unsampled_loss"}
+    named |= {interruption.get("switch_id") for direction in verdict.get("directions", []) for interruption in direction.get("interruptions", [])}
     matches = {"running_only": not verdict, "outcome": verdict.get("outcome") == filters.get("outcome"),
                "vm": trace["request"]["vm"] == filters.get("vm"), "switch_id": filters.get("switch_id") in named}
     return all(matches.get(field, True) for field in filters)

@@ -31,7 +31,7 @@ func newListCommand() *cobra.Command {
 	set.StringVar(&request.Vm, "vm", "", "only traces of this VM or vm/nic, in any letter case; or the trace with this ID or link")
 	set.StringVar(&request.Tenant, "tenant", "", "only traces of this tenant")
 	set.StringVar(&request.Note, "note", "", "only traces whose note has every word of this `text`")
-	set.StringVar(&request.SwitchId, "switch", "", "only traces that have this switch in a loss site, found it unreachable, stalled or losing unmarked packets, or wait for it")
+	set.StringVar(&request.SwitchId, "switch", "", "only traces that have this switch in a loss site, found it unreachable, restarted, stalled, without the NIC or losing unmarked packets, or wait for it")
 	set.StringVar(&request.Submitter, "submitter", "", "only traces submitted by this caller")
 	outcome := addChoiceFlag(command, "outcome", "", "only traces with this outcome", "", "denied", "dropped", "no_loss", "inconclusive")
 	set.BoolVar(&request.RunningOnly, "running", false, "only traces that have no verdict yet")

@@ -66,7 +66,7 @@ func TestIncidentsAreGroupedByCauseBeforeAndAfterArchiving(t *testing.T) {
 	}
 	for range 2 {
 		expected := []string{
-			"6 1 12 10/12 inferred common cause in zone zone-0: traces found 12 switches unreachable, restarted or stalled",
+			"6 1 12 10/12 inferred common cause in zone zone-0: traces found 12 switches unreachable, restarted, stalled or without their NICs",
 			"4 2 8 4/4 inferred common cause on the way to router-1: 4 findings of loss on links",
 		}
 		if rows := listRows("", &pb.ListIncidentsRequest{GroupByCause: true}); !slices.Equal(rows, expected) {

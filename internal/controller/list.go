@@ -100,6 +100,7 @@ func parseQuery(request *pb.ListTracesRequest) (archive.Query, error) {
 	}
 	query := archive.Query{Limit: getPageSize(request.GetPageSize()), Query: index.Query{
 		VM: index.FoldCase(request.GetVm()), NIC: index.FoldCase(request.GetNic()), NoteWords: index.SplitWords(request.GetNote()),
+		NotePhrases: index.ListPhrases(request.GetNote()), OtherSubmitters: auth.ListOIDCNames(request.GetSubmitter()),
 		Tenant: request.GetTenant(), Submitter: request.GetSubmitter(), SwitchID: request.GetSwitchId(),
 		Outcome: request.GetOutcome(), RunningOnly: request.GetRunningOnly(),
 	}}

@@ -83,3 +83,18 @@ func TestFiltersAndTenantLimitsApplyBeforeAndAfterArchiving(t *testing.T) {
 		requireError(t, err, connect.CodeInvalidArgument, expectedText)
 	}
 }
+
+func TestSubmitterFilterFindsAnOIDCUserByTheirAddress(t *testing.T) {
+	t.Parallel()
+	server := startWithInventory(t, controller.Config{})
+	for _, name := range []string{"oidc:Ann@example.com", "oidc:sub:17", "oidc:joann@example.com"} {
+		_, err := server.withCaller(name).createTrace(t.Context(), newValidRequest(), "")
+		requireNoError(t, err)
+	}
+	for filter, expected := range map[string]string{"ann@example.com": "oidc:Ann@example.com", "oidc:ann@example.com": "oidc:Ann@example.com", "17": "oidc:sub:17"} {
+		response, err := server.traces.ListTraces(t.Context(), connect.NewRequest(&pb.ListTracesRequest{Submitter: filter}))
+		if requireNoError(t, err); len(response.Msg.GetTraces()) != 1 || response.Msg.GetTraces()[0].GetSubmitter() != expected {
+			t.Errorf("%s lists %v, expected only the trace of %s", filter, response.Msg.GetTraces(), expected)
+		}
+	}
+}

@@ -26,8 +26,8 @@ func (c *testCluster) importInventory() {
 	c.run("inventory import inventory.jsonl")
 }
 
-func (c *testCluster) submitTrace() (traceID string) {
-	output := c.run("trace --vm vm-1 --deadline 1s --no-wait -o json --flow", "tcp 10.0.1.5:51514 -> 10.0.2.9:443")
+func (c *testCluster) submitTrace(arguments ...string) (traceID string) {
+	output := c.run("trace --vm vm-1 --deadline 1s --no-wait -o json", append(arguments, "--flow", "tcp 10.0.1.5:51514 -> 10.0.2.9:443")...)
 	match := traceIDPattern.FindStringSubmatch(output)
 	if match == nil {
 		c.t.Fatalf("the output has no trace ID: %s", output)

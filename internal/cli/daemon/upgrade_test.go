@@ -96,7 +96,7 @@ func TestMixedCaseNameIsFoundAfterAnUpgrade(t *testing.T) {
 	controller.launchEmbedded()
 	cluster.startCollector("--store-endpoints", cluster.joinAddresses(7001))
 	cluster.importInventory()
-	id := cluster.submitTrace()
+	id := cluster.submitTrace("--note", "INC0012345 \u26a0\ufe0f6161")
 	testrequire.WaitUntil(t, testTimeout, "the trace is indexed", func() bool {
 		metrics := controller.getMonitoringPage("/metrics")
 		return strings.Contains(metrics, "\nhoptrace_archive_traces 1\n") && strings.Contains(metrics, "\nhoptrace_archive_unindexed_traces 0\n")
@@ -106,7 +106,9 @@ func TestMixedCaseNameIsFoundAfterAnUpgrade(t *testing.T) {
 	cluster.program = os.Args[0]
 	controller.launchEmbedded()
 	waitUntilReady(controller)
-	cluster.waitForOutput("list --submitter acmecorp", id)
+	for _, filter := range []string{"--submitter acmecorp", "--note inc0012345", "--note 12345", "--note 6161"} {
+		cluster.waitForOutput("list "+filter, id)
+	}
 	if output := cluster.run("list"); strings.Count(output, id) != 1 {
 		t.Errorf("the list is %q, expected %s once", output, id)
 	}

@@ -24,6 +24,11 @@ const oidcNamePrefix = "oidc:"
 // subjectNamePrefix keeps a subject apart from a verified email address, whose local part cannot have an unquoted colon.
 const subjectNamePrefix = "sub:"
 
+// ListOIDCNames returns the names under which a provider's user with the name or subject claim is recorded.
+func ListOIDCNames(claim string) []string {
+	return []string{oidcNamePrefix + claim, oidcNamePrefix + subjectNamePrefix + claim}
+}
+
 const allTenantsValue = "*"
 
 // OIDCConfig describes an OpenID Connect provider.

@@ -66,8 +66,8 @@ func (w *indexer) step(ctx context.Context, current *view) (hasMore bool, err er
 	if state.GetArchiveId() != head.GetArchiveId() || state.GetEndPosition() > head.GetEndPosition() {
 		return true, w.resetIndex(head)
 	}
-	if state.FoldedPosition == nil { // The newest traces get theirs before the first read.
-		if hasMore, err := w.addFoldedTerms(ctx, current); hasMore || err != nil {
+	if state.TermPosition == nil { // The newest traces get theirs before the first read.
+		if hasMore, err := w.addMissingTerms(ctx, current); hasMore || err != nil {
 			return hasMore, err
 		}
 	}
@@ -88,7 +88,7 @@ func (w *indexer) step(ctx context.Context, current *view) (hasMore bool, err er
 		if err := w.fillGaps(ctx, current); err != nil {
 			return false, err
 		}
-		return w.addFoldedTerms(ctx, current)
+		return w.addMissingTerms(ctx, current)
 	}
 	if err := objects.CheckFreeBytes(w.config.Directory, 0, w.config.MinFreeBytes/4); err != nil {
 		return false, err
@@ -105,7 +105,9 @@ func (w *indexer) resetIndex(head *pb.ArchiveHead) error {
 	if err := w.index.Reset(); err != nil {
 		return fmt.Errorf("empty the index: %w", err)
 	}
-	return w.index.Add(nil, &pb.IndexState{ArchiveId: head.GetArchiveId(), EndPosition: head.GetStartPosition(), TagChain: head.GetStartTagChain(), FoldedPosition: new(uint64)})
+	return w.index.Add(nil, &pb.IndexState{
+		ArchiveId: head.GetArchiveId(), EndPosition: head.GetStartPosition(), TagChain: head.GetStartTagChain(), FoldedPosition: new(uint64), TermPosition: new(uint64),
+	})
 }
 
 // confirmCoverage lets reads use the index if it ends with a segment, and has the same tags as the manifest up to there.

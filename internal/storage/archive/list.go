@@ -51,7 +51,7 @@ func (a *Archive) ListTraces(ctx context.Context, query Query) (traces []*pb.Tra
 	}
 	var state *pb.IndexState
 	if !query.RunningOnly {
-		query.FoldedPosition = getFoldedPosition(a.index.State())
+		query.FoldedPosition, query.TermPosition = getFoldedPosition(a.index.State()), getTermPosition(a.index.State())
 		if current, state, err = a.readIndex(ctx, current, func(indexed *index.View) error {
 			archived, err := indexed.List(ctx, &query.Query, query.Limit+1)
 			var firstTag uint64

@@ -21,6 +21,7 @@ var unprovenWording = map[pb.InconclusiveReason]string{
 	pb.InconclusiveReason_hop_unreachable: "the switch was unreachable",
 	pb.InconclusiveReason_hop_restarted:   "the switch restarted",
 	pb.InconclusiveReason_hop_stalled:     "the switch was stalled",
+	pb.InconclusiveReason_nic_not_found:   "the switch did not have the NIC",
 	pb.InconclusiveReason_unsampled_loss:  "the flow's counters miss packets there",
 }
 

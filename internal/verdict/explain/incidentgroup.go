@@ -42,7 +42,7 @@ func describeSymptom(incident *pb.Incident) string {
 	switches := FormatCount(incident.GetSwitchCount(), "switch")
 	switch incident.GetCommonCause().GetSymptom() {
 	case pb.CauseSymptom_symptom_outage:
-		return "traces found " + switches + " " + cmp.Or(outageWording[incident.GetUnproven().GetReason()], "unreachable, restarted or stalled")
+		return "traces found " + switches + " " + cmp.Or(outageWording[incident.GetUnproven().GetReason()], "unreachable, restarted, stalled or without their NICs")
 	case pb.CauseSymptom_symptom_link_loss:
 		return FormatCount(incident.GetMemberCount(), "finding") + " of loss on links"
 	default:
@@ -55,6 +55,7 @@ func describeSymptom(incident *pb.Incident) string {
 
 var outageWording = map[pb.InconclusiveReason]string{
 	pb.InconclusiveReason_hop_unreachable: "unreachable", pb.InconclusiveReason_hop_restarted: "restarted", pb.InconclusiveReason_hop_stalled: "stalled",
+	pb.InconclusiveReason_nic_not_found: "without their NICs",
 }
 
 // DescribeOmittedMembers says what a group has beside the first shownCount of its members and of its unreachable switches, or returns "".

@@ -196,7 +196,7 @@ type CauseSymptom int32
 
 const (
 	CauseSymptom_cause_symptom_unspecified CauseSymptom = 0
-	// The switches were unreachable, restarted or stalled.
+	// The switches were unreachable, restarted, stalled or without their NICs.
 	CauseSymptom_symptom_outage    CauseSymptom = 1
 	CauseSymptom_symptom_link_loss CauseSymptom = 2
 	// Packets were lost inside the switches.
@@ -1492,14 +1492,15 @@ type ListTracesRequest struct {
 	Vm        string                 `protobuf:"bytes,3,opt,name=vm,proto3" json:"vm,omitempty"`
 	Tenant    string                 `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Outcome   Outcome                `protobuf:"varint,5,opt,name=outcome,proto3,enum=hoptrace.v1.Outcome" json:"outcome,omitempty"`
-	// Traces that have this switch in a loss site, in a cause of hop_unreachable, hop_restarted, hop_stalled or unsampled_loss, or that wait for it.
+	// Traces that have this switch in a loss site, in an interruption, in a cause of hop_unreachable, hop_restarted, hop_stalled,
+	// nic_not_found or unsampled_loss, or that wait for it.
 	SwitchId    string                 `protobuf:"bytes,6,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
 	Submitter   string                 `protobuf:"bytes,7,opt,name=submitter,proto3" json:"submitter,omitempty"`
 	Since       *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=since,proto3" json:"since,omitempty"`
 	RunningOnly bool                   `protobuf:"varint,9,opt,name=running_only,json=runningOnly,proto3" json:"running_only,omitempty"`
 	// Traces submitted before this time.
 	Until *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=until,proto3" json:"until,omitempty"`
-	// Traces whose note has every word of this text, in any letter case.
+	// Traces whose note has every word of this text, in any letter case. An address must occur as a whole, and 12345 finds INC0012345.
 	Note string `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
 	// With vm.
 	Nic string `protobuf:"bytes,12,opt,name=nic,proto3" json:"nic,omitempty"`
@@ -1889,7 +1890,7 @@ type ListIncidentsRequest struct {
 	// How far back to look; the default is one hour.
 	Period *durationpb.Duration `protobuf:"bytes,1,opt,name=period,proto3" json:"period,omitempty"`
 	Limit  uint32               `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Joins the incidents and unreachable switches that share an inferred cause, and adds those of hop_restarted, hop_stalled
+	// Joins the incidents and unreachable switches that share an inferred cause, and adds those of hop_restarted, hop_stalled, nic_not_found
 	// and unsampled_loss.
 	GroupByCause  bool `protobuf:"varint,180,opt,name=group_by_cause,json=groupByCause,proto3" json:"group_by_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -911,8 +911,10 @@ type IndexState struct {
 	Gaps []*Segment `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// The traces before this position may lack their folded terms. Unset in an index of 0.2.0, where all do.
 	FoldedPosition *uint64 `protobuf:"varint,5,opt,name=folded_position,json=foldedPosition,proto3,oneof" json:"folded_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The same for the terms of notes and switches that release 0.3.0 did not write. It is not before folded_position.
+	TermPosition  *uint64 `protobuf:"varint,380,opt,name=term_position,json=termPosition,proto3,oneof" json:"term_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexState) Reset() {
@@ -980,15 +982,24 @@ func (x *IndexState) GetFoldedPosition() uint64 {
 	return 0
 }
 
+func (x *IndexState) GetTermPosition() uint64 {
+	if x != nil && x.TermPosition != nil {
+		return *x.TermPosition
+	}
+	return 0
+}
+
 // IndexManifest lists the files of an index.
 type IndexManifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LayoutVersion uint32                 `protobuf:"varint,1,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
 	State         *IndexState            `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// In the order in which their traces were added.
-	Runs          []*IndexRun `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Runs []*IndexRun `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Release 0.3.0 does not set it. After a return to that release, the term_position that it has kept is too low.
+	IsTermPositionValid bool `protobuf:"varint,380,opt,name=is_term_position_valid,json=isTermPositionValid,proto3" json:"is_term_position_valid,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *IndexManifest) Reset() {
@@ -1040,6 +1051,13 @@ func (x *IndexManifest) GetRuns() []*IndexRun {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *IndexManifest) GetIsTermPositionValid() bool {
+	if x != nil {
+		return x.IsTermPositionValid
+	}
+	return false
 }
 
 // IndexRun describes an immutable file with the index of some traces. Package index defines its sections.
@@ -1333,7 +1351,7 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\rR\vpacketCount\x12)\n" +
 	"\x04site\x18\x03 \x01(\v2\x15.hoptrace.v1.LossSiteR\x04site\x124\n" +
-	"\bunproven\x18\x04 \x01(\v2\x18.hoptrace.v1.UncertaintyR\bunproven\"\xd7\x01\n" +
+	"\bunproven\x18\x04 \x01(\v2\x18.hoptrace.v1.UncertaintyR\bunproven\"\x94\x02\n" +
 	"\n" +
 	"IndexState\x12\x1d\n" +
 	"\n" +
@@ -1341,12 +1359,15 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x12\x1b\n" +
 	"\ttag_chain\x18\x03 \x01(\x06R\btagChain\x12(\n" +
 	"\x04gaps\x18\x04 \x03(\v2\x14.hoptrace.v1.SegmentR\x04gaps\x12,\n" +
-	"\x0ffolded_position\x18\x05 \x01(\x04H\x00R\x0efoldedPosition\x88\x01\x01B\x12\n" +
-	"\x10_folded_position\"\x90\x01\n" +
+	"\x0ffolded_position\x18\x05 \x01(\x04H\x00R\x0efoldedPosition\x88\x01\x01\x12)\n" +
+	"\rterm_position\x18\xfc\x02 \x01(\x04H\x01R\ftermPosition\x88\x01\x01B\x12\n" +
+	"\x10_folded_positionB\x10\n" +
+	"\x0e_term_position\"\xc6\x01\n" +
 	"\rIndexManifest\x12%\n" +
 	"\x0elayout_version\x18\x01 \x01(\rR\rlayoutVersion\x12-\n" +
 	"\x05state\x18\x02 \x01(\v2\x17.hoptrace.v1.IndexStateR\x05state\x12)\n" +
-	"\x04runs\x18\x03 \x03(\v2\x15.hoptrace.v1.IndexRunR\x04runs\"\xdf\x03\n" +
+	"\x04runs\x18\x03 \x03(\v2\x15.hoptrace.v1.IndexRunR\x04runs\x124\n" +
+	"\x16is_term_position_valid\x18\xfc\x02 \x01(\bR\x13isTermPositionValid\"\xdf\x03\n" +
 	"\bIndexRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +

@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// An index with another layoutVersion is rebuilt, so change it with the layout, or with what Summarize or AddVerdict derive.
+	// An index with another layoutVersion is rebuilt, so change it with the layout. For new terms, see Summary.NeedsAddedTerms.
 	layoutVersion = 2
 	// The manifest is a checksum and a pb.IndexManifest.
 	manifestName = "manifest"
@@ -72,6 +72,9 @@ func (x *Index) load() error {
 	}
 	if manifest.GetLayoutVersion() != layoutVersion {
 		return fmt.Errorf("its layout is version %d, expected %d", manifest.GetLayoutVersion(), layoutVersion)
+	}
+	if manifest.GetState() != nil && !manifest.GetIsTermPositionValid() {
+		manifest.State.TermPosition = nil
 	}
 	isListed := map[string]bool{manifestName: true}
 	for _, info := range manifest.GetRuns() {
@@ -159,7 +162,7 @@ func (x *Index) replaceRuns(start, end int, added *run, state *pb.IndexState) er
 		addedRuns = []*run{added}
 	}
 	runs, unused := slices.Concat(x.runs[:start], addedRuns, x.runs[end:]), x.runs[start:end]
-	manifest := &pb.IndexManifest{LayoutVersion: layoutVersion, State: state}
+	manifest := &pb.IndexManifest{LayoutVersion: layoutVersion, State: state, IsTermPositionValid: true}
 	for _, r := range runs {
 		manifest.Runs = append(manifest.Runs, r.info)
 	}

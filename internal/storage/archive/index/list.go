@@ -28,13 +28,19 @@ func (v *View) List(ctx context.Context, query *Query, limit int) (entries []Ent
 		return nil, nil
 	}
 	listings := []*listing{{View: v, query: query, clauses: query.listClauses(), endPosition: math.MaxUint64}}
-	if query.FoldedPosition > v.head.GetStartPosition() {
-		unfolded := *query
-		unfolded.Tenant, unfolded.Submitter, unfolded.SwitchID, unfolded.NoteWords = "", "", "", nil
-		if clauses := unfolded.listClauses(); len(clauses) < len(listings[0].clauses) {
-			listings = append(listings, &listing{View: v, query: query, clauses: clauses, endPosition: query.FoldedPosition})
+	widened := *query
+	addWidenedListing := func(endPosition uint64) {
+		if endPosition <= v.head.GetStartPosition() {
+			return
+		}
+		if clauses := widened.listClauses(); len(clauses) < len(listings[0].clauses) {
+			listings = append(listings, &listing{View: v, query: query, clauses: clauses, endPosition: endPosition})
 		}
 	}
+	widened.SwitchID, widened.NoteWords = "", nil
+	addWidenedListing(query.TermPosition)
+	widened.Tenant, widened.Submitter = "", ""
+	addWidenedListing(query.FoldedPosition)
 	runs := slices.SortedFunc(slices.Values(v.runs), func(a, b *run) int { return cmp.Compare(b.bounds.maxTag, a.bounds.maxTag) })
 	for _, r := range runs {
 		if ctx.Err() != nil || len(entries) == limit && entries[limit-1].Tag > r.bounds.maxTag {

@@ -14,7 +14,7 @@ import (
 // The numbers of pb.Verdict.directions, and of the fields of a pb.DirectionResult that AddVerdict reads.
 var (
 	directionsNumber = protofield.GetNumbers((*pb.Verdict)(nil), "directions")[0]
-	outlineNumbers   = protofield.GetNumbers((*pb.DirectionResult)(nil), "cause", "loss_sites", "uncertainties")
+	outlineNumbers   = protofield.GetNumbers((*pb.DirectionResult)(nil), "cause", "loss_sites", "uncertainties", "interruptions")
 )
 
 // DecodeOutline decodes the fields of a verdict that AddVerdict reads. The paths, which it skips, are most of a verdict.

@@ -17,8 +17,12 @@ type Query struct {
 	// VM, NIC and NoteWords are as FoldCase and SplitWords give them. VM may also be "VM/NIC".
 	VM, NIC   string
 	NoteWords []string
+	// NotePhrases is as ListPhrases gives it, for the text of NoteWords.
+	NotePhrases []string
 	// Tenant, Submitter and SwitchID match in any letter case.
 	Tenant, Submitter, SwitchID string
+	// OtherSubmitters match in place of Submitter, if that is set.
+	OtherSubmitters []string
 	// AllowedTenants, unless it is nil, has the only tenants whose traces match.
 	AllowedTenants []string
 	Outcome        pb.Outcome
@@ -31,6 +35,8 @@ type Query struct {
 	BeforeTag uint64
 	// FoldedPosition is no filter. The traces before it may lack their folded terms, so no name or note excludes them from List.
 	FoldedPosition uint64
+	// TermPosition is the same for the terms of notes and switches that release 0.3.0 did not write.
+	TermPosition uint64
 }
 
 // FormatIncidentKey returns the pb.Incident.Key of an incident.
@@ -53,7 +59,8 @@ func (q *Query) Matches(summary *Summary) bool {
 		len(q.IncidentKeys) > 0 && !slices.ContainsFunc(summary.Incidents, q.selectsShare),
 		q.RunningOnly && summary.HasVerdict,
 		!q.VerdictSince.IsZero() && !summary.HasVerdict,
-		slices.ContainsFunc(q.NoteWords, func(word string) bool { return !containsWord(summary.NoteWords, word) }):
+		slices.ContainsFunc(q.NoteWords, func(word string) bool { return !containsWord(summary.NoteWords, word) }),
+		slices.ContainsFunc(q.NotePhrases, func(phrase string) bool { return !strings.Contains(summary.Note, phrase) }):
 		return false
 	}
 	return q.overlaps(bounds{minTag: summary.Tag, minSubmitTime: summary.SubmitTime, maxSubmitTime: summary.SubmitTime, maxVerdictTime: summary.VerdictTime})
@@ -61,7 +68,8 @@ func (q *Query) Matches(summary *Summary) bool {
 
 // MatchesOwner applies only Tenant, Submitter and AllowedTenants.
 func (q *Query) MatchesOwner(tenant, submitter string) bool {
-	return (q.Tenant == "" || strings.EqualFold(tenant, q.Tenant)) && (q.Submitter == "" || strings.EqualFold(submitter, q.Submitter)) &&
+	isSubmitter := func(name string) bool { return strings.EqualFold(submitter, name) }
+	return (q.Tenant == "" || strings.EqualFold(tenant, q.Tenant)) && (q.Submitter == "" || isSubmitter(q.Submitter) || slices.ContainsFunc(q.OtherSubmitters, isSubmitter)) &&
 		(q.AllowedTenants == nil || slices.Contains(q.AllowedTenants, tenant))
 }
 
@@ -86,9 +94,13 @@ func (q *Query) listClauses() [][]uint64 {
 			clauses = append(clauses, []uint64{hashFields(kind, value)})
 		}
 	}
-	addNameClause := func(exactKind, foldedKind termKind, name string) {
+	addNameClause := func(exactKind, foldedKind termKind, name string, otherNames ...string) {
 		if name != "" {
-			clauses = append(clauses, listNameTerms(exactKind, foldedKind, name))
+			terms := listNameTerms(exactKind, foldedKind, name)
+			for _, other := range otherNames {
+				terms = append(terms, listNameTerms(exactKind, foldedKind, other)...)
+			}
+			clauses = append(clauses, terms)
 		}
 	}
 	// The more selective come first, so that the others are read less often.
@@ -122,7 +134,7 @@ func (q *Query) listClauses() [][]uint64 {
 		}
 		clauses = append(clauses, terms)
 	}
-	addNameClause(submitterTerm, foldedSubmitterTerm, q.Submitter)
+	addNameClause(submitterTerm, foldedSubmitterTerm, q.Submitter, q.OtherSubmitters...)
 	addClause(nicTerm, q.NIC)
 	if q.Outcome != pb.Outcome_outcome_unspecified {
 		addClause(outcomeTerm, q.Outcome.String())

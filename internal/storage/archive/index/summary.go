@@ -3,7 +3,9 @@ package index
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
@@ -17,8 +19,8 @@ type Summary struct {
 	// SubmitTime is in Unix microseconds, and VerdictTime in milliseconds.
 	SubmitTime, VerdictTime int64
 	Tenant, Submitter       string
-	// VM and NIC are as FoldCase gives them, and NoteWords as SplitWords does.
-	VM, NIC         string
+	// VM and NIC are as FoldCase gives them, Note as separateWords does, and NoteWords as SplitWords does.
+	VM, NIC, Note   string
 	NoteWords       []string
 	IdempotencyHash []byte
 	HasVerdict      bool
@@ -29,15 +31,18 @@ type Summary struct {
 	IsRepeated bool
 	// IsRequestDamaged is set if the fields that Summarize fills in are unknown.
 	IsRequestDamaged bool
+	// hasAddedTerms is set if release 0.3.0 may have split the note differently, or has left out one of SwitchIDs.
+	hasAddedTerms bool
 }
 
 // Summarize returns the summary of a trace without its verdict.
 func Summarize(tag uint64, trace *pb.StoredTrace) *Summary {
 	request := trace.GetRequest()
+	note := separateWords(request.GetNote())
 	return &Summary{
 		Tag: tag, SubmitTime: trace.GetSubmitTime().AsTime().UnixMicro(), Tenant: trace.GetTenant(), Submitter: trace.GetSubmitter(),
-		VM: FoldCase(request.GetVm()), NIC: FoldCase(request.GetNic()), NoteWords: SplitWords(request.GetNote()),
-		IdempotencyHash: trace.GetIdempotencyHash(),
+		VM: FoldCase(request.GetVm()), NIC: FoldCase(request.GetNic()), Note: note, NoteWords: listDistinctWords(note),
+		IdempotencyHash: trace.GetIdempotencyHash(), hasAddedTerms: strings.ContainsFunc(request.GetNote(), unicode.IsMark),
 	}
 }
 
@@ -55,6 +60,9 @@ func AddVerdict(summary *Summary, verdictTime time.Time, verdict *pb.Verdict) {
 		}
 		for _, group := range direction.GetUncertainties() {
 			addUncertainty(summary, group)
+		}
+		for _, interruption := range direction.GetInterruptions() {
+			summary.SwitchIDs, summary.hasAddedTerms = append(summary.SwitchIDs, interruption.GetSwitchId()), true
 		}
 		// A cause with packets is normally one of the groups.
 		if cause := direction.GetCause(); !slices.ContainsFunc(direction.GetUncertainties(), func(group *pb.Uncertainty) bool {
@@ -77,10 +85,11 @@ func addUncertainty(summary *Summary, cause *pb.Uncertainty) {
 	case pb.InconclusiveReason_unsampled_loss: // On a link, it names both ends.
 		unproven.LastSeenSwitchId = cause.GetLastSeenSwitchId()
 		fallthrough
-	case pb.InconclusiveReason_hop_restarted, pb.InconclusiveReason_hop_stalled:
+	case pb.InconclusiveReason_hop_restarted, pb.InconclusiveReason_hop_stalled, pb.InconclusiveReason_nic_not_found:
 		if cause.GetSwitchId() == "" {
 			return
 		}
+		summary.hasAddedTerms = true
 		key = hashFields(unprovenTerm, cause.GetReason().String(), cause.GetSwitchId(), unproven.GetLastSeenSwitchId())
 	default:
 		return
@@ -196,7 +205,7 @@ func appendTerms(terms []uint64, summary *Summary) []uint64 {
 	terms = appendNameTerms(appendNameTerms(terms, tenantTerm, foldedTenantTerm, summary.Tenant), submitterTerm, foldedSubmitterTerm, summary.Submitter)
 	terms = append(terms, hashFields(vmTerm, summary.VM), hashFields(nicTerm, summary.NIC), hashFields(outcomeTerm, summary.Outcome.String()))
 	for _, word := range summary.NoteWords {
-		for _, indexed := range listIndexedWords(word) {
+		for _, indexed := range append(listIndexedWords(word), listNumberWords(word)...) {
 			terms = append(terms, hashFields(noteTerm, indexed))
 		}
 	}

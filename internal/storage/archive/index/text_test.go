@@ -101,3 +101,70 @@ func TestMixedCaseNameIsFoundInARunWithoutFoldedTerms(t *testing.T) {
 		}))
 	}
 }
+
+func TestSearchesOfNotesFindExactlyTheirNotes(t *testing.T) {
+	notes := []string{"\u26a0\ufe0f6161", "\u2139\ufe0f6161", "16161", "to 10.0.0.7:443", "to 10.7.0.10", "110.0.0.7 10.0.0.70", "INC0012345", "112345 a12345b", "2001:db8::7", "7:db8::2001"}
+	var summaries []*Summary
+	for index, note := range notes {
+		summaries = append(summaries, summarizeDrop(uint64(index+1), &pb.StoredTrace{Request: &pb.TraceRequest{Note: note}}, nil))
+	}
+	x := openIndex(t, t.TempDir())
+	testrequire.NoError(t, x.Add(slices.Clone(summaries), &pb.IndexState{EndPosition: uint64(len(notes) + 1)}))
+	for text, expected := range map[string][]string{
+		"6161": notes[:2], notes[0]: notes[:2], "10.0.0.7": notes[3:4], "443, to": notes[3:4], "12345": notes[6:7], "0012345": notes[6:7], "inc0012345": notes[6:7],
+		"2001:DB8::7": notes[8:9], "2345": nil,
+	} {
+		query := &Query{NoteWords: SplitWords(text), NotePhrases: ListPhrases(text)}
+		testrequire.NoError(t, x.Read(&pb.ArchiveHead{}, 0, func(view *View) error {
+			entries, err := view.List(t.Context(), query, len(notes))
+			var actual []string
+			for _, entry := range slices.Backward(entries) {
+				if query.Matches(summaries[entry.Tag-1]) {
+					actual = append(actual, notes[entry.Tag-1])
+				}
+			}
+			if !slices.Equal(actual, expected) {
+				t.Errorf("%q finds %q, expected %q", text, actual, expected)
+			}
+			return err
+		}))
+	}
+}
+
+func TestSwitchFilterFindsWhomARestartHit(t *testing.T) {
+	for _, direction := range []*pb.DirectionResult{
+		{Cause: &pb.Uncertainty{Reason: pb.InconclusiveReason_hop_restarted, SwitchId: "host-1"}},
+		{Cause: &pb.Uncertainty{Reason: pb.InconclusiveReason_nic_not_found, SwitchId: "host-1"}},
+		{Interruptions: []*pb.Interruption{{Reason: pb.InconclusiveReason_hop_restarted, SwitchId: "host-1"}}},
+	} {
+		encoded, err := proto.Marshal(&pb.Verdict{Directions: []*pb.DirectionResult{direction}})
+		testrequire.NoError(t, err)
+		outline, err := DecodeOutline(encoded)
+		testrequire.NoError(t, err)
+		summary := Summarize(1, nil)
+		AddVerdict(summary, testStartTime, outline)
+		if !(&Query{SwitchID: "host-1"}).Matches(summary) || !summary.NeedsAddedTerms() || (len(summary.Incidents) == 1) != (direction.GetCause() != nil) {
+			t.Errorf("{%v} gives %+v, expected host-1, as an added term, and an incident only for a cause", direction, summary)
+		}
+	}
+}
+
+func TestRowsOfEarlierReleasesAreCandidatesOnlyForTheirMissingTerms(t *testing.T) {
+	x := openIndex(t, t.TempDir())
+	testrequire.NoError(t, x.Add([]*Summary{summarizeDrop(1, &pb.StoredTrace{Tenant: "acme"}, nil)}, &pb.IndexState{EndPosition: 2}))
+	for _, test := range []struct {
+		query         Query
+		expectedCount int
+	}{
+		{Query{NoteWords: []string{"12345"}, TermPosition: 2}, 1}, {Query{SwitchID: "host-1", TermPosition: 2}, 1},
+		{Query{SwitchID: "host-1", TermPosition: 1}, 0}, {Query{SwitchID: "host-1", Tenant: "other", TermPosition: 2}, 0},
+	} {
+		testrequire.NoError(t, x.Read(&pb.ArchiveHead{}, 0, func(view *View) error {
+			entries, err := view.List(t.Context(), &test.query, 10)
+			if len(entries) != test.expectedCount {
+				t.Errorf("%+v finds %d traces, expected %d", test.query, len(entries), test.expectedCount)
+			}
+			return err
+		}))
+	}
+}
