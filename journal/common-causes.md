@@ -49,7 +49,7 @@ The manual has these in shorter form.
 | A link into a NIC that discarded packets (`receiver_nic_dropped`) | Receiving switch. `previous_switch_id` is empty if several sent. |
 | An unreachable switch, as a direction's cause or in an unproven group | Switch. It has `unproven` instead of `site`, and blames nobody. |
 
-With `group_by_cause`, which the command line and the page set, each switch of `hop_restarted` or `hop_stalled` and each place of `unsampled_loss` is an incident too. Incidents and unreachable switches that share
+With `group_by_cause`, which the command line and the page set, each switch of `hop_restarted`, `hop_stalled` or `nic_not_found` and each place of `unsampled_loss` is an incident too. Incidents and unreachable switches that share
 something then form a **group**, with an inferred `common_cause` and the first 10 `members` and `unreachable_switches`. No verdict depends on it.
 
 A token that is limited to tenants gets no rule, rack or zone. Groups are formed over the whole period, from the 131,072 incidents with the most traces (`is_grouping_partial`).
