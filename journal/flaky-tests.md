@@ -61,3 +61,8 @@ It failed once in a whole run at 7ae60d8c: a write succeeded that should have wa
 The fixture filled etcd until its size in use was the quota. That size includes the pages that commits have replaced, until every older read transaction is closed, and etcd closes those on
 another goroutine. In 48 fills on busy cores the size then fell to 95 to 98%; the test needs over 92%. With one read transaction held open during the last commits, it failed 5 of 5 times with the same message.
 `FillDatabase` now measures after a defragmentation, which leaves no such pages. The other guess, a stale reading from concurrent calls of `refreshUsage`, was wrong: only a restore calls it from a second goroutine.
+
+## `cases-counters`: `counts_partial`
+
+It failed in three whole runs, and in none of 6 by itself. The saved history showed the cause: the sampler closed 1.4 ms after its last ID, and 7 packets of the flow, at 5,000 a second, had matched meanwhile.
+Three unmarkable packets after the last mark counted as a pause, which makes the counts partial. The counts already ignore a tail of under 50 ms, and the test for a pause now does too.

@@ -410,3 +410,21 @@ func TestCountsArePartialIfTheEpochThatMarkedHasNoLastReading(t *testing.T) {
 		t.Errorf("flow counts = %v, expected counts_partial", counts)
 	}
 }
+
+func TestCountsArePartialOnlyIfAPauseFollowsTheLastMark(t *testing.T) {
+	for tailDuration, expected := range map[time.Duration]pb.CountCoverage{
+		2 * time.Millisecond: pb.CountCoverage_counts_complete, 5 * second: pb.CountCoverage_counts_partial,
+	} {
+		s := newCountedScript(99)
+		s.deliver(30)
+		s.count(7, s.a, s.b)
+		s.deliver(30)
+		_, sampler := s.endWindow()
+		sampler.State, sampler.CloseTime = pb.SamplerState_sampler_cap_reached, new(s.a.toHopTime(s.a.computeTime(s.packetCount-1)+tailDuration))
+		sampler.TailMatches = &pb.MatchCounts{MatchedCount: 7, UnmarkableCount: 7}
+		s.finish(s.b, s.c)
+		if counts := verdict.Decide(s.buildEvidence(t, s.reports)).GetDirections()[0].GetFlowCounts(); counts.GetCoverage() != expected {
+			t.Errorf("closed %s after the last mark: flow counts = %v, expected %s", tailDuration, counts, expected)
+		}
+	}
+}

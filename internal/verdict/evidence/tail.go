@@ -122,7 +122,11 @@ func (s *summarizer) findCloseTime(packetID int) (closeTime, sinceMark int64, is
 }
 
 // endsInPause reports whether the sampler of packetID could not mark most of the packets between its last mark and its end.
+// A busy flow passes some packets while a sampler closes after its last ID, which is no pause.
 func (s *summarizer) endsInPause(packetID int) bool {
+	if _, tailDuration, isClosed := s.findCloseTime(packetID); isClosed && tailDuration < minTailDuration {
+		return false
+	}
 	matches := s.findSampler(packetID).GetTailMatches()
 	return matches.GetUnmarkableCount() >= fact.MinCountedLoss && 2*matches.GetUnmarkableCount() > matches.GetMatchedCount()
 }
