@@ -83,7 +83,8 @@ The API is over a third of the profile, and spreads over all processors. Those c
 
 At 400 a second for 6 minutes, with a retention of 90 s, all nodes took 801 MiB after 40 s and 831 to 835 from 220 s on, and etcd 14 to 16 MiB. The only growth that a heap profile showed is the list of recent verdicts, which is bounded.
 
-With 1,000 NIC and 50 switch updates a second on 4 cores, the acknowledgement p99 was 57 ms and that of an update 57 ms. The 110 to 200 ms in [live-inventory](live-inventory.md) were of saturated cores.
+With 3 million VMs, 40,370 switches, and 1,000 NIC and 50 switch updates a second for 20 s on 4 cores, the acknowledgement p99 of 40 traces a second was 44, 58 and 47 ms. That of a NIC update was 54, 93 and 60 ms, and none failed.
+A delay between the controllers was not tried again. The 110 to 200 ms in [live-inventory](live-inventory.md) were of saturated cores.
 
 ## What stands in the way
 
@@ -102,4 +103,4 @@ With 1,000 NIC and 50 switch updates a second on 4 cores, the acknowledgement p9
 
 The fixed 1.3 ms and the API's 1.4 ms already make 2.7. So the goal needs both another transport for single calls and a log that is cheaper than etcd's; the floor of 2.0 ms assumed 0.45 and 0.55 ms for them.
 
-Of a controller's 550 MiB, about 215 were mapped files, the database and the program, which the kernel can reclaim. 37 were stacks and 260 the heap. Three resident sets of 1,000 MiB would leave 140 MiB each for heap and stacks, which is less than is live.
+Of a controller's 550 MiB, about 215 were mapped files, the database and the program, which the kernel can reclaim. 37 were stacks and 260 the heap. With the smaller database, 1,000 MiB for all three would leave 140 MiB each for heap and stacks, which is less than is live.
