@@ -242,7 +242,7 @@ func measureCost(b *testing.B, sender *pairedHost, sendPacket, sendBuffer func()
 	const packetCount, bufferCount = 50000, 10000
 	delays, elapsed := measureDelays(packetCount, sendPacket)
 	bufferDelays, _ := measureDelays(bufferCount, sendBuffer)
-	output, err := sender.guest.Run(nil, "iperf3", "--client", guestAddresses[1].String(), "--port", fmt.Sprint(iperfPort), "--time", "1", "--json")
+	output, err := sender.guest.Run(nil, "iperf3", "--client", guestAddresses[1].String(), "--port", fmt.Sprint(iperfPort), "--time", "1", "--json", "--affinity", formatAffinity(b))
 	var report struct {
 		End struct {
 			Received struct {
@@ -256,4 +256,17 @@ func measureCost(b *testing.B, sender *pairedHost, sendPacket, sendBuffer func()
 		"p50-µs": float64(delays[packetCount/2]) / 1e3, "p99-µs": float64(delays[packetCount*99/100]) / 1e3,
 		"buffer-p50-µs": float64(bufferDelays[bufferCount/2]) / 1e3, "buffer-p99-µs": float64(bufferDelays[bufferCount*99/100]) / 1e3,
 	}
+}
+
+// formatAffinity returns the first two CPUs of this process, for the client and the server of iperf3.
+func formatAffinity(b *testing.B) string {
+	var allowed unix.CPUSet
+	requireSuccess(b, unix.SchedGetaffinity(0, &allowed))
+	var cpuNumbers []int
+	for number := 0; len(cpuNumbers) < allowed.Count(); number++ {
+		if allowed.IsSet(number) {
+			cpuNumbers = append(cpuNumbers, number)
+		}
+	}
+	return fmt.Sprintf("%d,%d", cpuNumbers[0], cpuNumbers[1%len(cpuNumbers)])
 }
