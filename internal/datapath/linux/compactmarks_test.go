@@ -328,10 +328,17 @@ func TestCompactMarkFollowsOneSegmentOfEachBuffer(t *testing.T) {
 }
 
 func TestShaperThatSegmentsABufferDropsTheMarkedSegment(t *testing.T) {
+	for name, byteLimit := range map[string]int{"some segments fit": 3100, "no segment fits": 1000} {
+		t.Run(name, func(t *testing.T) { checkShaperOutcomes(t, byteLimit) })
+	}
+}
+
+// checkShaperOutcomes lets no timer send a packet. A kernel may skip the tracepoints' programs in an interrupt, and a marked packet
+// is then a gap. The shaper's rate is therefore so high that it only segments and drops.
+func checkShaperOutcomes(t *testing.T, byteLimit int) {
 	const markCount = 200
 	o := startOverlay(t, overlayConfig{})
-	_, err := o.hosts[1].Run(nil, strings.Fields("tc qdisc add dev tap0 root tbf rate 20mbit burst 1600 limit 3100")...)
-	requireSuccess(t, err)
+	runCommands(t, o.hosts[1].Namespace, fmt.Sprint("tc qdisc add dev tap0 root tbf rate 400gbit burst 1600 limit ", byteLimit))
 	tuple := o.getFlow(flow.TCP)
 	tuple.SourcePort = 0
 	o.collectors[0].openSampler(tuple.Selector(), markCount, 200)
@@ -353,14 +360,15 @@ func TestShaperThatSegmentsABufferDropsTheMarkedSegment(t *testing.T) {
 	}
 }
 
-// sendFirstWindow transfers the initial congestion window of a new connection to listener.
+// sendFirstWindow writes the initial congestion window of a new connection to listener, and resets it before a retransmission timeout.
 func (o *overlay) sendFirstWindow(t testing.TB, listener net.Listener) {
 	client, err := o.hosts[0].guest.DialTCP(listener.Addr().String())
 	requireSuccess(t, err)
 	server, err := listener.Accept()
 	requireSuccess(t, err)
-	transferData(t, client, server, make([]byte, 9*o.guestMTU))
-	requireSuccess(t, client.Close(), server.Close())
+	requireSuccess(t, client.(*net.TCPConn).SetLinger(0), server.(*net.TCPConn).SetLinger(0))
+	_, err = client.Write(make([]byte, 9*o.guestMTU))
+	requireSuccess(t, err, client.Close(), server.Close())
 }
 
 func TestBuffersStayWholeBeforeAShortQueue(t *testing.T) {
