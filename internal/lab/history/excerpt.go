@@ -22,8 +22,8 @@ func (h *History) BuildExcerpt(traces []*Trace, source ledger.Ledger) *History {
 	tags, names, flowIDs, switchIDs := ListTags(traces), map[string]bool{}, map[packet.FlowID]bool{}, map[string]bool{}
 	for _, trace := range traces {
 		names[trace.Name] = true
-		for _, flow := range trace.Flows {
-			flowIDs[flow.ID] = true
+		for _, flowID := range slices.Concat(trace.ListFlowIDs(false), trace.ListFlowIDs(true)) {
+			flowIDs[flowID] = true
 		}
 		for _, switchID := range trace.ListSwitchIDs() {
 			switchIDs[switchID] = true
