@@ -97,6 +97,6 @@ has those drops as the fault's. With that, at a load of up to 310, the process h
 
 ## Rings in `zone-loss`
 
-An agent scanned all its traces to refill one ring, and an offloading stand-in scanned its rings for each query. With a queue for each ring and an index, those fell from about 5% each
+An agent refilled all its rings at the interval of the busiest, and an offloading stand-in scanned all rings for each packet. With an interval for each ring and an index, those fell from about 5% each
 to under 1% of the switches' profile (`perf`, `--scale 0.06`, 5 cores, one run each). The rest is flat. The switches then had 49% of the saturated cores, the collectors 35% and the controllers 12%,
 so `--scale 0.406` is still expected to fill 32.
