@@ -57,3 +57,14 @@ func TestOutageDoesNotExcuseAFirstHopThatStaysUnreachable(t *testing.T) {
 		}
 	}
 }
+
+func TestSuccessiveOutagesDoNotExcuseAnUnreachableFirstHop(t *testing.T) {
+	s := newScript()
+	s.grantedCount, s.a.evidence.UnreachableDuration = 0, int64(20*second)
+	for startTime := 40 * second; startTime < time.Minute; startTime += 5 * second {
+		s.outages = append(s.outages, &pb.Interval{Start: int64(startTime + second/4), End: int64(startTime + 5*second)})
+	}
+	if stored := s.buildEvidence(t, s.reports); verdict.Decide(stored).GetReason() != pb.InconclusiveReason_hop_unreachable {
+		t.Errorf("verdict = %q, expected hop_unreachable", describe(stored))
+	}
+}

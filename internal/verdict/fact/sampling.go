@@ -258,11 +258,12 @@ func (s *Set) outranksOutage(cause *Fact) bool {
 		return false
 	}
 	if cause.Kind == Unreachable && !cause.IsLocal && s.Applies(UnreachableFirstHops) {
-		unreachableTime := cause.Duration
+		// Between two outages the collector has run, and the switch has not answered then either.
+		var longestOverlap int64
 		for _, outage := range s.Evidence.GetTracerOutages() {
-			unreachableTime -= max(0, outage.GetEnd()-max(outage.GetStart(), s.Evidence.GetCloseTime()-cause.Duration))
+			longestOverlap = max(longestOverlap, outage.GetEnd()-max(outage.GetStart(), s.Evidence.GetCloseTime()-cause.Duration))
 		}
-		return unreachableTime >= minReportWait
+		return cause.Duration-longestOverlap >= minReportWait
 	}
 	return cause.Kind == Unarmed && s.Applies(OutagesAsCauses)
 }
