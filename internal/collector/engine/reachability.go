@@ -163,9 +163,9 @@ func (r *reachability) report() {
 			delete(r.failures, switchID)
 			continue
 		}
-		failed := r.describeFailure(switchID, f)
-		failed.WaitingTags, report.Failed = l.listWaitingTags(), append(report.Failed, failed)
+		report.Failed = append(report.Failed, r.describeFailure(switchID, f))
 	}
+	e.addWaitingTags(report.GetFailed())
 	for _, switchID := range slices.Sorted(maps.Keys(r.answerTimes)) {
 		report.Reached = append(report.Reached, &pb.ReachedSwitch{SwitchId: switchID, AnswerAge: int64(now - r.answerTimes[switchID])})
 	}
@@ -270,6 +270,21 @@ func (l *link) hasDriver(isMatch func(*driver) bool) bool {
 func (l *link) isAwaited() bool { return l.hasDriver(l.isAwaitedBy) }
 
 func (l *link) isAwaitedBy(d *driver) bool { return d.isRunning && d.tracer.IsOnPath(l.switchID) }
+
+// minParallelDriverCount is the number of drivers from which addWaitingTags uses all processors.
+const minParallelDriverCount = 4096
+
+// addWaitingTags completes failures. A dead router is a hint of thousands of traces, and reading them all held up the event loop for 0.1 s.
+func (e *Engine) addWaitingTags(failures []*pb.FailedSwitch) {
+	add := func(failed *pb.FailedSwitch) { failed.WaitingTags = e.links[failed.GetSwitchId()].listWaitingTags() }
+	if e.driverCount >= minParallelDriverCount {
+		runInParallel(failures, add, func() bool { return true })
+		return
+	}
+	for _, failed := range failures {
+		add(failed)
+	}
+}
 
 // listWaitingTags returns the traces without a verdict that have the switch of l on their path. l may be nil.
 func (l *link) listWaitingTags() (tags []uint64) {
