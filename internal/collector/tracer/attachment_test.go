@@ -3,6 +3,8 @@ package tracer_test
 import (
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 )
 
 func TestHealthyTraceIsReleasedWithItsVerdict(t *testing.T) {
@@ -34,5 +36,13 @@ func TestPollsThinOutWhileAttachmentWaitsForAHop(t *testing.T) {
 	// A poll of the five reachable hops takes at least 10 messages.
 	if n.run(); messageCounts[0] < 60 || messageCounts[1] > 25 || messageCounts[2] < 60 {
 		t.Errorf("messages in 8s = %d, expected a poll about every second at both ends of the period and at most one in its middle", messageCounts)
+	}
+}
+
+func TestTraceThatNeverReachedItsFirstHopFinishesSoonAfterItsVerdict(t *testing.T) {
+	n := newNetwork(t, true)
+	n.plan.Deadline, n.switches[0].isUnreachable = durationpb.New(5*time.Minute), true
+	if n.run(); describe(n.verdict) != "inconclusive hop_unreachable s0" || n.now-n.verdictTime > 2*time.Second {
+		t.Errorf("the trace finished %s after the verdict %q, expected at most 2 s after hop_unreachable", n.now-n.verdictTime, describe(n.verdict))
 	}
 }

@@ -156,3 +156,18 @@ func TestLateStartBlamesOnlyAnUnreachableOrigin(t *testing.T) {
 		}
 	}
 }
+
+func TestTraceFollowsItsPathOnlyUntilTheFirstDelivery(t *testing.T) {
+	n := newNetwork(t, true)
+	var followingTimes []time.Duration
+	for checkTime := 10 * time.Millisecond; checkTime < 20*time.Second; checkTime += 10 * time.Millisecond {
+		n.AfterFunc(checkTime, func() {
+			if n.tracer.IsFollowingPath() {
+				followingTimes = append(followingTimes, n.now)
+			}
+		})
+	}
+	if n.run(); len(followingTimes) == 0 || followingTimes[len(followingTimes)-1] > n.verdictTime/2 {
+		t.Errorf("IsFollowingPath was true at %v, expected only in the first half of the %s until the verdict", followingTimes, n.verdictTime)
+	}
+}
