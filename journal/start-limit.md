@@ -20,7 +20,12 @@ A phase that is expected to take over 10 ms runs in parallel at once, and double
 | Before | 26 | 40.6 s; 59 s | 509 | 11.0 s; 24.8 s |
 | After | 61 | 18.8 s; 28 s | 325 | 11.6 s; 23.3 s |
 
-Batch traces that are still following their path advance before the others, because a late claim costs their answer (`mark_unverified`). Its gain was not measured.
+Batch traces that are still following their path advance before the others, because a late claim costs their answer (`mark_unverified`). That costs throughput. On a later build, one run each:
+
+| | verdicts a second, from 29 to 74 s | conclusive | batch wait p99, misses included | refused; of light tenants |
+|---|---|---|---|---|
+| In the order of arrival | 54 | 99.10% | 28.8 s | 265; 0 |
+| **Those first** | 48 | 99.72% | 35.6 s | 447; 94 |
 
 ## Admission by the expected wait
 
@@ -28,7 +33,8 @@ In a full `zone-loss` on separate machines, the controllers accepted 150,000 tra
 the same minute. One collector then kept that age, so all automation was refused while three were idle.
 
 A collector now reports its queue's length divided by its rate of starts. Controllers skip the tags of one that is 5 s behind the best, and refuse light tenants only if the best is at 25 s.
-Moving queued traces was rejected: it needs a commit for each, when the store is busiest. Below the needed capacity, clause 4 thus fails by refusals and not by its wait.
+Moving queued traces was rejected: it needs a commit for each, when the store is busiest. Light tenants are three quarters of the flood, so with too little capacity clause 4 fails by their refusals.
+On a machine overloaded as a whole (`--scale 0.1`, shortened, 5 cores) the wait p99 was still 96 s, with every gate at zero and 93% conclusive.
 
 ## What failed
 
