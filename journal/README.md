@@ -23,6 +23,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [inventory-sources](inventory-sources.md) | Each entry has a source, and an import merges the others in | Several OVNs and files share an inventory, and updates made during an import are kept |
 | [ovn-dependencies](ovn-dependencies.md) | Read OVN's rows by ID, take new peers from their tunnels, and give way to a port's rate limit | A joining chassis cost the southbound database over 1 s for each agent, and now costs it nothing |
 | [linux-compact-mark](linux-compact-mark.md) | Set the outer TTL at the underlay, and split a TCP buffer to mark one segment | 20 of 20 cells on VXLAN and 8 of 8 on OVN, from 0; a traced bulk flow on a CPU-bound path loses 16 to 37% |
+| [bulk-tcp](bulk-tcp.md) | Keep splitting a buffer where the queue has room, and keep the 16-byte mark | Whole buffers clear no healthy TCP flow; a traced flow loses 7 to 23%, against a goal of 2% |
 | [linux-fingerprints](linux-fingerprints.md) | Keep the Linux agent's fingerprints in two shared rings in the kernel | No user-space work for a packet, and a busy flow does not overwrite a quiet one |
 | [arming-ahead](arming-ahead.md) | One standing rule for all tags is the default | Excess p99 of 0.15 s, against 3.4 s for a rule for each trace |
 | [both-directions](both-directions.md) | Divide grants by the measured rates of the two directions | Excess p99 from 6.7 to 1.8 s; the target of 1 s is missed |
