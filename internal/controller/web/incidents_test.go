@@ -47,6 +47,7 @@ func TestBrowserUpdatesTheIncidentsByItself(t *testing.T) {
 		tab.waitForText("#incidents", text)
 	}
 	tab.waitForCount("tr.member", 3)
+	tab.waitUntil(`!/\b0 (marked )?packets/.test(document.body.innerText)`)
 	tab.waitForCount("[data-refresh-notice][hidden]", 1)
 	tab.inspectPage("incident-groups")
 }
