@@ -33,6 +33,7 @@ A prompt arrival needs no watermark, so an ordinary trace waits for nothing more
 - A link that loses a packet and duplicates an equal one 4 ms earlier gives both ends, and the tenant, the bytes of a healthy link. The duplicate now stands for the packet, if the same link did both.
 - A 16-byte mark that is replaced by a false compact one is a lost mark.
 - A hop that sends one copy and drops another has the records of a mirror, for which the manual gives `delivered_elsewhere`.
+- The ledger gave the record of a compact visit to an earlier fragment from another sender, or to an equal packet of another trace. It now compares the sender and the time.
 
 ## A reboot after a late migration
 
@@ -63,3 +64,4 @@ The manual has these in shorter form.
 
 A switch that embeds the agent sets `Config.HasCompactMarks`, `Packet.HasCompactMark` and `Packet.HopLimit`, calls `ReserveCompactMark` before it sends the mark, and makes every `Drain` of a trace wait for such packets.
 It holds 32,768 unclaimed visits, and 8,192 from one peer. One flow can be claimed by 64 traces at once.
+Three rare untrue reasons without the compact mark remain in `testdata/saved`: a migration during a partition, late packets in a collector's outage, and a deadline during an outage of the store.

@@ -310,7 +310,7 @@ func countMissingAtHop(flows history.FlowLedger, span history.Span, switchID str
 func (c *traceCheck) hadUnaccountedPackets(cause *pb.Uncertainty, reply bool) bool {
 	flows, span := c.index.ListFlowCounts(c.trace, reply), c.getCountSpan()
 	if strings.Contains(cause.GetDetail(), "lost or late") {
-		return countMissingCopies(flows, span) > 0
+		return countMissingCopies(flows, span) > 0 || (strings.Contains(cause.GetDetail(), "took another route") && c.findPathChange() != never)
 	}
 	return strings.Contains(cause.GetDetail(), "dropped or rerouted") && (countMissingAtHop(flows, span, cause.GetSwitchId()) > 0 || c.findPathChange() != never)
 }

@@ -344,7 +344,8 @@ func (c *traceCheck) findDueWatermarkTime(hop *hopTruth) ledger.Time {
 				lastTime = max(lastTime, e.time.Add(c.run.TransitBound+lateArrivalMargin+armingTolerance))
 			case isToHop, isVanished && e.hop != hop: // A standby could have received it.
 				lastTime = max(lastTime, e.time.Add(c.run.TransitBound+armingTolerance))
-			case e.hop == hop:
+			// The sender of a late packet with the compact mark must report that it sent no equal one meanwhile.
+			case e.hop == hop, e.Action == ledger.Arrived && e.IsCompact && e.Peer == hop.SwitchID:
 				lastTime = max(lastTime, e.time)
 			}
 		}

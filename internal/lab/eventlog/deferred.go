@@ -14,7 +14,7 @@ import (
 
 // A switch cannot say whether a deferred event gets a record. This file finds that out from the records that were handed
 // over. The record of a compact visit has a visit number in place of a packet ID, and is joined to the ledger's packet
-// by the fingerprint and the time of its arrival.
+// by the fingerprint, the sender and the time of its arrival.
 
 // unknownGapTime dates a gap that stands for no known event. It precedes every packet.
 const unknownGapTime ledger.Time = 1
@@ -32,12 +32,14 @@ type deferredHop struct {
 
 type compactArrival struct {
 	packetVisit
+	peer string
 	time time.Duration
 }
 
 // visitRecord is what a ledger.Record lacks of the record of a compact visit.
 type visitRecord struct {
 	fingerprint uint32
+	peer        string
 	time        time.Duration
 }
 
@@ -73,7 +75,7 @@ func (b *Builder) ensureDeferredHop(hop *ledger.Hop) *deferredHop {
 
 func (d *deferredHop) addEvent(event *vswitch.Event) {
 	if event.Kind == vswitch.EventArrived && event.Mark == vswitch.MarkCompact {
-		d.arrivals[event.Fingerprint] = append(d.arrivals[event.Fingerprint], compactArrival{packetVisit{event.PacketID, event.HopIndex}, event.Time})
+		d.arrivals[event.Fingerprint] = append(d.arrivals[event.Fingerprint], compactArrival{packetVisit{event.PacketID, event.HopIndex}, event.Peer, event.Time})
 	}
 }
 
@@ -94,7 +96,8 @@ func (b *Builder) addCompactRecords(hop *ledger.Hop, sent *TracerEvent) {
 	visitTimes := sent.VisitTimes
 	for record := range wire.Records(sent.Batch) {
 		if record.PacketID.IsVisitNumber() && len(visitTimes) > 0 {
-			b.ensureDeferredHop(hop).visitRecords[recordPosition{sent.Batch.GetEpoch(), record.Sequence}] = visitRecord{record.Fingerprint, visitTimes[0]}
+			peer := sent.Batch.GetEvents()[record.EventIndex].GetPeer()
+			b.ensureDeferredHop(hop).visitRecords[recordPosition{sent.Batch.GetEpoch(), record.Sequence}] = visitRecord{record.Fingerprint, peer, visitTimes[0]}
 			visitTimes = visitTimes[1:]
 		}
 	}
@@ -111,7 +114,7 @@ func (d *deferredHop) matchArrivals(epoch *ledger.Epoch) map[int]*compactArrival
 			arrive := d.visitRecords[recordPosition{epoch.Epoch, uint32(sequence)}]
 			arrivals, minDistance := d.arrivals[arrive.fingerprint], tolerance
 			for index := range arrivals {
-				if distance := (arrivals[index].time - arrive.time).Abs(); distance < minDistance && !taken[&arrivals[index]] {
+				if distance := (arrivals[index].time - arrive.time).Abs(); distance < minDistance && arrivals[index].peer == arrive.peer && !taken[&arrivals[index]] {
 					matched[sequence], minDistance = &arrivals[index], distance
 				}
 			}
@@ -130,8 +133,9 @@ func (d *deferredHop) joinRecords(hop *ledger.Hop, standingRules []ledger.Rule) 
 	eventEpochs := make([]uint64, len(hop.Events))
 	for _, epoch := range hop.Epochs {
 		copied := *epoch
-		copied.Records = d.identifyRecords(epoch)
-		copied.RecordTimes = matchEvents(hop, logRules, &copied, eventEpochs)
+		var arrivalTimes map[int]ledger.Time
+		copied.Records, arrivalTimes = d.identifyRecords(epoch)
+		copied.RecordTimes = matchEvents(hop, logRules, &copied, arrivalTimes, eventEpochs)
 		joined.Epochs = append(joined.Epochs, &copied)
 	}
 	for index, event := range hop.Events {
@@ -144,28 +148,29 @@ func (d *deferredHop) joinRecords(hop *ledger.Hop, standingRules []ledger.Rule) 
 	return &joined
 }
 
-// identifyRecords returns the records of epoch without visit numbers.
-func (d *deferredHop) identifyRecords(epoch *ledger.Epoch) ledger.Records {
-	records := slices.Clone(epoch.Records)
-	visitsByNumber, arrivals := map[mark.PacketID]packetVisit{}, d.matchArrivals(epoch)
+// identifyRecords returns the records of epoch without visit numbers, and for each that had one the time of its arrival, by sequence number.
+func (d *deferredHop) identifyRecords(epoch *ledger.Epoch) (records ledger.Records, arrivalTimes map[int]ledger.Time) {
+	records, arrivalTimes = slices.Clone(epoch.Records), map[int]ledger.Time{}
+	visitsByNumber, arrivals := map[mark.PacketID]compactArrival{}, d.matchArrivals(epoch)
 	for sequence := range records {
 		record := &records[sequence]
 		if !record.PacketID.IsVisitNumber() {
 			continue
 		}
 		if arrival := arrivals[sequence]; arrival != nil {
-			visitsByNumber[record.PacketID] = arrival.packetVisit
+			visitsByNumber[record.PacketID] = *arrival
 		}
 		visit, isOwn := visitsByNumber[record.PacketID]
 		if record.PacketID, record.HopIndex = visit.packetID, visit.hopIndex; !isOwn {
 			record.Kind = ledger.ForeignKind
 		}
+		arrivalTimes[sequence] = ledger.Time(visit.time)
 	}
-	return records
+	return records, arrivalTimes
 }
 
 // matchEvents returns the time of each record of epoch. It sets the element of eventEpochs for each event that has one.
-func matchEvents(hop *ledger.Hop, logRules []ledger.Rule, epoch *ledger.Epoch, eventEpochs []uint64) []ledger.Time {
+func matchEvents(hop *ledger.Hop, logRules []ledger.Rule, epoch *ledger.Epoch, arrivalTimes map[int]ledger.Time, eventEpochs []uint64) []ledger.Time {
 	unmatched := map[recordKey][]int{}
 	for index, event := range hop.Events {
 		if detail := &hop.Details[event.DetailIndex]; detail.IsDeferred || detail.Epoch == epoch.Epoch {
@@ -190,7 +195,10 @@ func matchEvents(hop *ledger.Hop, logRules []ledger.Rule, epoch *ledger.Epoch, e
 		case len(indexes) == 0:
 			inventedCount++
 		default:
-			recordTimes[sequence], eventEpochs[indexes[0]], unmatched[key] = hop.Events[indexes[0]].Time, epoch.Epoch, indexes[1:]
+			// An earlier fragment or copy may have come from a sender whose packets no claim covered.
+			position := max(0, slices.IndexFunc(indexes, func(index int) bool { return hop.Events[index].Time >= arrivalTimes[sequence] }))
+			recordTimes[sequence], eventEpochs[indexes[position]] = hop.Events[indexes[position]].Time, epoch.Epoch
+			unmatched[key] = slices.Delete(indexes, position, position+1)
 		}
 	}
 	// The checker takes a stored record beyond the epoch's count for one that was never generated.

@@ -15,11 +15,8 @@ const untrueReasonBug = "several faults at once give an untrue reason"
 // openBugs has the saved schedules that still break a promise.
 var openBugs = map[string]string{
 	"records-incomplete-after-store-outage":    untrueReasonBug,
-	"compact-claim-during-a-store-outage":      untrueReasonBug,
 	"compact-leaves-lost-with-their-collector": "late records behind a compact link cannot be joined if the collector and the sender have both lost the leaves",
-	"reroute-leaves-a-stalled-branch":          untrueReasonBug,
 	"corrupt-probe-is-withheld":                untrueReasonBug,
-	"untrue-sample-incomplete-92124287":        untrueReasonBug,
 	"untrue-sample-incomplete-92109922":        untrueReasonBug,
 	"untrue-sample-incomplete-92064923":        untrueReasonBug,
 }

@@ -163,10 +163,27 @@ func (s *summarizer) addRerouteDeficit(balance *pb.CountBalance, earlier, later 
 		return
 	}
 	balance.EnteredCount, balance.MissingCount = balance.EnteredCount+uint64(betweenCount), balance.MissingCount+uint64(missingCount)
+	if slices.ContainsFunc(earlier.passages[earlier.lastIndex+1:], s.mayBeHeld) {
+		balance.RecentCount, balance.LateCount = balance.RecentCount+uint64(missingCount), balance.LateCount+uint64(missingCount)
+		return
+	}
 	s.countChanges = append(s.countChanges, countChange{packetID: after.packetID, enteredCount: betweenCount, missingCount: missingCount})
 	if timeout := s.evidence.GetTransitBound() + delay; last.from.time-after.from.time < timeout || s.mayHoldPackets(later, pb.CountScope_path_scope, delay+maxOrderedDelay) {
 		balance.RecentCount += uint64(missingCount)
 	}
+}
+
+// mayBeHeld reports whether the switch that the packet of mark last reached, or was sent to, has reported on no later time.
+func (s *summarizer) mayBeHeld(mark passage) bool {
+	last := &s.packets[mark.packetID][len(s.packets[mark.packetID])-1]
+	holder := s.log.epochs[last.epochIndex]
+	if event := s.log.events[last.eventIndex]; s.log.traits[last.eventIndex].carriesMark {
+		holder = s.log.FindEpoch(event.GetPeer(), s.findHop(event.GetPeer()).GetCurrentEpoch())
+	} else if event.GetKind() != pb.EventKind_arrive {
+		return false
+	}
+	watermarkTime, _ := holder.WatermarkBounds()
+	return int64(watermarkTime) < s.getLeaveTime(last)
 }
 
 // addSpanBalances looks for the missingCount packets of run, which has path scope, where its first and last anchors met

@@ -218,7 +218,7 @@ func (s *summarizer) checkStripping(link *suspectLink, receiver *Epoch, mark pas
 	case sent == nil:
 	case sent.answer == nil || arrivals.answer == nil:
 		mark.from.raiseMarkCheck(pb.MarkCheck_fingerprint_awaited)
-	case sent.getMaxCount() == 0 && sent.isComplete(leaveTime-s.evidence.GetTransitBound()):
+	case sent.getMaxCount() == 0 && sent.isComplete(leaveTime-s.measureLongestWait(link)):
 		mark.from.raiseMarkCheck(pb.MarkCheck_marks_stripped)
 		if ends := [2]string{link.senderID, link.receiverID}; !slices.Contains(s.log.strippingLinks, ends) {
 			s.log.strippingLinks = append(s.log.strippingLinks, ends)
@@ -226,4 +226,15 @@ func (s *summarizer) checkStripping(link *suspectLink, receiver *Epoch, mark pas
 		return true
 	}
 	return false
+}
+
+// measureLongestWait returns how long after its departure an unmarked packet of link may be dated, if it waits in the receive queue as long as a mark did.
+func (s *summarizer) measureLongestWait(link *suspectLink) int64 {
+	var receiveDelay int64
+	for _, event := range s.log.events {
+		if event.GetPeer() == link.senderID {
+			receiveDelay = max(receiveDelay, computeMaxReceiveDelay(event))
+		}
+	}
+	return min(s.getMaxDelay(), s.evidence.GetTransitBound()+receiveDelay)
 }

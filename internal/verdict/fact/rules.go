@@ -99,6 +99,8 @@ const (
 	UnreachableFirstHops
 	// RestartsAtProbeOrigins: The restart that lost a gateway's count of the flow is the reason for its unproven probes.
 	RestartsAtProbeOrigins
+	// UnverifiedPortsFirst: An inventory that could not be read is the reason for a delivery at an unknown port, before any watermark.
+	UnverifiedPortsFirst
 )
 
 // formatRanges has the first and the last format of each rule.
@@ -142,6 +144,7 @@ var formatRanges = [...]struct{ first, last uint32 }{
 	UnreachableFirstHops:  {5, FormatVersion},
 
 	RestartsAtProbeOrigins: {5, FormatVersion},
+	UnverifiedPortsFirst:   {5, FormatVersion},
 }
 
 // AppliesTo reports whether evidence with formatVersion is judged with r.

@@ -10,6 +10,14 @@ import (
 // UnverifiedPortDetail is the detail of packets that left for a port of which the collector knows nothing.
 const UnverifiedPortDetail = "the port at which the packets left may not be that of their destination"
 
+// A collector that waits for the inventory asks for no watermark, so the hop is not to blame for lacking one.
+var portsVerified = premise[packetQuestion]{"PortsVerified", pb.InconclusiveReason_tracer_unavailable, func(q *packetQuestion) fact.Result {
+	if !q.Evidence.GetHasUnverifiedPorts() || !q.Applies(fact.UnverifiedPortsFirst) {
+		return fact.Result{}
+	}
+	return destinationReached.check(q)
+}}
+
 // It follows watermarkPassed, after which the hop logs no further copy of the packets.
 var destinationReached = premise[packetQuestion]{"DestinationReached", pb.InconclusiveReason_delivered_elsewhere, func(q *packetQuestion) fact.Result {
 	if q.Evidence.GetHasUnverifiedPorts() {
