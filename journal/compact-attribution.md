@@ -49,6 +49,11 @@ A competing trace now starts the rounds: 18 of 24. In 1,500 schedules of `compet
 
 Fingerprints are not stored. If the collector crashes and the sender has lost its records too, nobody can join the later hops' visits, and they are not attached.
 
+Three rare untrue reasons without the compact mark remain in `testdata/saved`: a migration during a partition, late packets in a collector's outage, and a deadline during an outage of the store.
+
+With 20 healthy HTTP cells of `vxlan-matrix` on 4 saturated cores, 5 of 60 traces were `sample_incomplete`, and 5 of 40 at f90c8cfe. Each missed 3 packets of the replies inside one hop, which is one buffer of that workload.
+The guess is that it overtakes its connection's first mark from another CPU, and leaves before the exit's counter exists. Reading the entry's counter again at the mark's leave would bound that. It was not built.
+
 ## Details at 0.4.0
 
 The manual has these in shorter form.
@@ -64,4 +69,3 @@ The manual has these in shorter form.
 
 A switch that embeds the agent sets `Config.HasCompactMarks`, `Packet.HasCompactMark` and `Packet.HopLimit`, calls `ReserveCompactMark` before it sends the mark, and makes every `Drain` of a trace wait for such packets.
 It holds 32,768 unclaimed visits, and 8,192 from one peer. One flow can be claimed by 64 traces at once.
-Three rare untrue reasons without the compact mark remain in `testdata/saved`: a migration during a partition, late packets in a collector's outage, and a deadline during an outage of the store.
