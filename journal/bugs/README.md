@@ -1,6 +1,6 @@
 # Index of bugs
 
-Each file describes its bug at the time it was written. The [known issues](../../README.md#known-issues) are the bugs that are open now.
+Each file describes its bug at the time it was written. The [known issues](../../docs/known-issues.md) are the bugs that are open now.
 
 ## Recorded as open
 

@@ -8,8 +8,8 @@ import (
 	"testing"
 )
 
-// Run calls test, and fails t unless test reports a failure. description names the bug, which the README lists under
-// "Known issues". A setup step whose failure does not show the bug belongs outside test, or must report to t itself.
+// Run calls test, and fails t unless test reports a failure. description names the bug, which docs/known-issues.md
+// lists. A setup step whose failure does not show the bug belongs outside test, or must report to t itself.
 func Run(t testing.TB, description string, test func(t testing.TB)) {
 	t.Helper()
 	recorder, done := &failureRecorder{TB: t}, make(chan struct{})
