@@ -45,3 +45,35 @@ The three changes for compact marks each gave the same outcome counts and misses
 | No flush in the middle of a sample | It would save 15 MB and 3 batches of a healthy trace, but lost 2 of 5,703 conclusive verdicts to reboots |
 | Releases that wait for another message to their switch | Not built: about 0.8% by calculation, and their answers would need further advances |
 | A record layer of our own in place of `tls.Conn` | Not built: about 55 MB and 2% of the time, for security code that a library should keep |
+
+## Result
+
+One collector, f90c8cfe against 38655bf2, which has other changes of the same day too. The runs alternated, each with its own lab, on 4 cores of a busy VM. They were unscored, and measured from 38 s to 63 s.
+
+| scenario | f90c8cfe, ms a trace | 38655bf2 | MiB before | after |
+|---|---|---|---|---|
+| `peak` at a scale of 0.25, 75 traces/s, three seeds | 6.44, 6.49, 6.73 | 5.24, 5.14, 5.59 | 316 to 326 | 323 to 331 |
+| `incident` at 0.12, without kills and reboots, one seed | 7.58 | 6.85 | 300 | 314 |
+
+**Both goals are missed.** The CPU time of `peak` fell by 19%, where the goal needed 63%. Memory follows the heap goal, not the live heap, and did not fall. The messages of a trace are unchanged, and
+the package has 83 more lines.
+
+## What stands in the way
+
+A profile of 38655bf2 in that `peak`, at 5.1 ms a trace:
+
+| part | share | ms | what it would take |
+|---|---|---|---|
+| Summaries, analyses and the verdict | 21% | 1.06 | Fewer rounds, which lengthens waits, or an incremental form of each pass |
+| Dials and handshakes | 19% | 0.96 | Standing connections. 40,000 hypervisors exceed a collector's 20,000 descriptors, and each takes about 10 KB of heap |
+| Receiving: 33 reads | 13% | 0.65 | Fewer statuses. A loss on a link has 47, of which about a third come from hints |
+| Other work of `Advance` | 11% | 0.54 | Advancing only the hops that have changed |
+| Sending: 27 writes | 10% | 0.52 | One request without a lease for a hint, in place of two subscriptions and a release |
+| Decoding and storing records | 8% | 0.42 | Summaries of healthy runs from the agents |
+| Garbage collection | 6% | 0.29 | More memory |
+| Sessions with controllers, and encoding commits | 5% | 0.26 | Fewer than four commits |
+| Go's scheduler and monitor thread | 5% | 0.24 | Dials and controller sessions on raw system calls: any other call makes the monitor poll every 20 µs |
+| The rest | 3% | 0.17 | |
+
+Handshakes and messages alone take 2.1 ms, and 3.3 ms would need the other parts to fall by 60% at this size. None of the changes in the last column was built.
+A lower heap goal would save memory. One of 224 MiB in place of 384 cost 4 to 9% of the CPU time when it was [last measured](collector-variants.md).
