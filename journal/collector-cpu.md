@@ -27,7 +27,7 @@ noise. A small gain is therefore given as a share of a `perf` profile, or as a c
 | Huge pages for the heap and the program | 5.56 to 4.98 ms. In a second run, 6.21 ms became 5.78 for the heap, 6.08 for the program, and 5.38 for both. The earlier try, for the heap alone, had given 1 to 3% |
 | P-256 in place of X25519 | 148 to about 80 µs a handshake, by the profile. Go derives an X25519 key with the general ladder. The benchmark of whole handshakes is too noisy to show it |
 | One advance for a round of batches, and one in 5 s for a quiet trace | 5.96 to 5.77 ms, one run, with 2% more messages in its share of the traces |
-| A connection releases its parsed certificate | 20 of 185 MB of the live heap at full size, by that profile |
+| A connection releases its parsed certificate | 20 of 185 MB of the live heap at full size, by that profile. Removed again: it wrote to a slice that `crypto/tls` documents as read-only |
 | Compact leaves indexed by fingerprint, without pointers | Joining took 2.2 ms of a trace of `default-overlays`, and takes 1.0. The index allocated 270 KiB a trace, and allocates 44 |
 | Only ambiguous packets are attributed | 12.8 to 8.5 ms in `default-overlays`, and 2,261 to 788 KiB. One slow arrival had made every summary match all marks again |
 | A slow arrival is attributed in place once its sender's watermark covers it | 9.31 to 8.52 ms and 621 to 524 KiB in an overloaded small `zone-loss`, with the next row. Under overload no arrival is prompt, so the previous row had not helped there |

@@ -51,7 +51,7 @@ func (c *Collector) startDial(switchID, address string) {
 
 func (c *Collector) adoptConnection(switchID string, dialled *connection) {
 	adopted := &agentConnection{connection: dialled, poller: c.poller}
-	adopted.stopMonitoring = c.config.Credentials.AfterRevocation(dialled.certificates[0], func() {
+	adopted.stopMonitoring = c.config.Credentials.AfterRevocation(dialled.secured.ConnectionState().PeerCertificates[0], func() {
 		c.loop.post(func() { c.engine.FailConnection(switchID, adopted, errRevokedAgent) })
 	})
 	c.engine.HandleDial(switchID, adopted, nil)

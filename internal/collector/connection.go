@@ -3,7 +3,6 @@ package collector
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"io"
 	"net"
@@ -79,13 +78,7 @@ type connection struct {
 	secured *tls.Conn
 	// incomplete is the start of a message.
 	incomplete []byte
-	// certificates are those that secured holds of the agent, until its first message.
-	certificates []*x509.Certificate
 }
-
-// releasedCertificate replaces the parsed certificates of a connection, which would be a third of its memory and most of its
-// objects. crypto/tls reads them only for a session ticket, and a session with this one is not resumed.
-var releasedCertificate = new(x509.Certificate)
 
 // dialConnection blocks until the handshake is complete or ctx ends. The host has engine.DialTimeout to accept the connection.
 func dialConnection(ctx context.Context, dialer net.Dialer, address string, config *tls.Config) (*connection, error) {
@@ -114,7 +107,7 @@ func dialConnection(ctx context.Context, dialer net.Dialer, address string, conf
 	if err = errors.Join(err, os.NewSyscallError("fcntl", duplicateErr)); err != nil {
 		return nil, err
 	}
-	c.socket.isDetached, c.certificates = true, c.secured.ConnectionState().PeerCertificates
+	c.socket.isDetached = true
 	return c, nil
 }
 
@@ -143,9 +136,6 @@ func (c *connection) Receive() (input engine.Input, err error) {
 		if input.Messages, decodeErr = c.decodeMessages(input.Messages, buffers.plaintext[:count]); decodeErr != nil {
 			return input, decodeErr
 		}
-	}
-	for ; len(input.Messages) > 0 && len(c.certificates) > 0; c.certificates = c.certificates[1:] {
-		c.certificates[0] = releasedCertificate
 	}
 	if errors.Is(err, unix.EAGAIN) {
 		return input, nil

@@ -151,15 +151,15 @@ func FuzzDecodeMessages(f *testing.F) {
 	})
 }
 
-func TestConnectionReleasesTheCertificateAndKeepsTheSession(t *testing.T) {
+func TestLaterConnectionsResumeTheSession(t *testing.T) {
 	connect := listenAgent(t)
 	for index := range 3 {
 		dialled, agentEnd := connect()
 		check(t, errors.Join(agentEnd.Send(&pb.AgentMessage{}), agentEnd.Close()))
 		messages, _ := receiveUntilError(dialled)
 		state := dialled.secured.ConnectionState()
-		if isReleased := state.PeerCertificates[0] == releasedCertificate; len(messages) != 1 || !isReleased || state.DidResume != (index > 0) {
-			t.Errorf("connection %d: %d messages, released = %t, resumed = %t, expected 1, true and %t", index, len(messages), isReleased, state.DidResume, index > 0)
+		if len(messages) != 1 || state.DidResume != (index > 0) {
+			t.Errorf("connection %d: %d messages and resumed = %t, expected 1 and %t", index, len(messages), state.DidResume, index > 0)
 		}
 	}
 }
