@@ -60,6 +60,9 @@ type Config struct {
 	// makes the datapath call the hooks for all packets of its networks. A requested counter can then cover a flow from or to
 	// many addresses. With Offload, it states that CountMatches covers Rule.FlowSelectors.
 	CountsPrefixes bool
+	// MatchesAnyProtocol states that a SampleRule follows Selector.Matches also if Selector.IsAnyProtocol is set. Without it the
+	// agent refuses such a sampler, because a datapath that compares Selector.Protocol would report an idle flow.
+	MatchesAnyProtocol bool
 	// KeepsUnmarkedVisits states that the datapath passes the Visit of an unmarked packet to its Leave hook too, and that Drain
 	// waits for each packet with Visit.IsCounted while Agent.HasHopCounter is true. With HooksAllPackets, the agent then shows
 	// which hop loses the unmarked connections of a wildcard. It is off by default because a datapath that passes the zero Visit

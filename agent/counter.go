@@ -108,7 +108,7 @@ func (t *trace) findOrCreateCounter(request *pb.Counter, config *Config) *counte
 	c.installation.rule = Rule{Kind: CountRule, FirstTag: t.tag, LastTag: t.tag, Peer: c.peer, Sent: c.sent}
 	for _, message := range request.GetFlows() {
 		selector, err := flow.SelectorFromProto(message.GetFlow())
-		if err != nil || (hasPrefix(selector) && !config.CountsPrefixes) {
+		if err != nil || selector.IsAnyProtocol || (hasPrefix(selector) && !config.CountsPrefixes) {
 			// A counter that omits a flow would report false silence.
 			return nil
 		}

@@ -14,13 +14,13 @@ const firstMixConstant, secondMixConstant = 0xA0761D6478BD642F, 0xE7037ED1A0B428
 // shape is the set of tuple fields that a selector gives exactly, as a mask for each. A lookup hashes the packet once
 // for each shape in use.
 type shape struct {
-	source, destination, ports uint64
+	source, destination, ports, protocol uint64
 	// salt tells a field of 0 from a field that is left out.
 	salt uint64
 }
 
 // exactShape has every field of a tuple.
-var exactShape = shape{source: math.MaxUint64, destination: math.MaxUint64, ports: math.MaxUint64, salt: firstMixConstant}
+var exactShape = shape{source: math.MaxUint64, destination: math.MaxUint64, ports: math.MaxUint64, protocol: math.MaxUint8, salt: firstMixConstant}
 
 func findShape(selector *flow.Selector) shape {
 	exact := shape{ports: math.MaxUint32 << 16}
@@ -37,6 +37,11 @@ func findShape(selector *flow.Selector) shape {
 		exact.ports |= math.MaxUint16 << 48
 	}
 	exact.salt = mixBits(exact.source<<32^exact.destination>>32, exact.ports) | 1
+	if selector.IsAnyProtocol {
+		exact.salt ^= secondMixConstant &^ 1
+	} else {
+		exact.protocol = math.MaxUint8
+	}
 	return exact
 }
 
@@ -64,7 +69,7 @@ func makeKeyInput(scope uint32, tuple *flow.Tuple) keyInput {
 // addresses that make the first product 0 have a multicast source.
 func (s *shape) computeKey(input keyInput) flowKey {
 	high, low := bits.Mul64(input.ports&s.ports^firstMixConstant, input.source&s.source^input.destination&s.destination^secondMixConstant)
-	high, low = bits.Mul64(high^low^input.protocol, s.salt)
+	high, low = bits.Mul64(high^low^input.protocol&s.protocol, s.salt)
 	return flowKey(high^low) | 1
 }
 

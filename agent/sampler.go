@@ -298,6 +298,8 @@ func (a *Agent) installSampler(s *sampler, request *pb.Sampler, port portLookup)
 	switch err := cmp.Or(selectorErr, filterErr, rateErr); {
 	case err != nil:
 		s.state, s.errorText = pb.SamplerState_sampler_refused, sanitizeText(err.Error())
+	case selector.IsAnyProtocol && !a.config.MatchesAnyProtocol:
+		s.state, s.errorText = pb.SamplerState_sampler_refused, `protocol is "any", expected one protocol: the switch cannot match all`
 	case s.follower != nil && (s.probe || !a.config.ReportsDeliveriesFirst):
 		s.errorText = "follows_deliveries is set, but the switch does not support it for this sampler"
 		a.closeSampler(s, pb.SamplerState_sampler_stopped)

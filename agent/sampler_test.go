@@ -188,6 +188,20 @@ func TestRateCanChange(t *testing.T) {
 	})
 }
 
+func TestSamplerOfAnyProtocolNeedsTheDatapathsSupport(t *testing.T) {
+	for _, isSupported := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, agent.Config{ArmPerTrace: true, MatchesAnyProtocol: isSupported}, &fakeDatapath{})
+			sampler := makeSampler(testPacket.Flow, 10)
+			sampler.Selector.Protocol = "any"
+			f.subscribe(testTag, sampler)
+			if status := f.getSampler(testTag); (status.GetState() == pb.SamplerState_sampler_refused) == isSupported {
+				t.Errorf("MatchesAnyProtocol %t: status = %v, expected a refusal only without it", isSupported, status)
+			}
+		})
+	}
+}
+
 func TestFilterSelectsThePacketsOfASampler(t *testing.T) {
 	const syn, ack = 0x02, 0x10
 	synctest.Test(t, func(t *testing.T) {

@@ -305,7 +305,7 @@ func (g *samplerGroup) addMember(s *sampler, entry *groupEntry) uint64 {
 	defer g.mutex.Unlock()
 	if g.memberCount.Load() == 0 {
 		g.interval, g.slot = s.interval, entry.position.getSlot()
-		g.canBeBypassed = entry.qualifier == samplerFilter{} && entry.selector.Source.IsSingleIP() && entry.selector.Destination.IsSingleIP()
+		g.canBeBypassed = entry.qualifier == samplerFilter{} && !entry.selector.IsAnyProtocol && entry.selector.Source.IsSingleIP() && entry.selector.Destination.IsSingleIP()
 		g.hasMixedIntervals = false
 		g.random.Seed(s.trace.epoch, s.id+uint64(len(s.listWatches()))<<32)
 	}

@@ -1020,6 +1020,12 @@ components:
           description: |-
             Some marked packets were lost and others delivered, and the flow counts are not complete. The share of lost marks is no
              estimate of the flow's loss rate: the rate limit passes over packets when they crowd, which is when a queue overflows.
+        lost_flows:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.LostFlow'
+          title: lost_flows
+          description: 'For a wildcard: up to 20 of its flows that are proven to have lost marked packets, most first.'
       title: DirectionResult
       additionalProperties: false
     hoptrace.v1.Directions:
@@ -1649,6 +1655,12 @@ components:
             $ref: '#/components/schemas/hoptrace.v1.UnmarkedLoss'
           title: unmarked_losses
           description: Set only if every marked packet was delivered, for hops and links whose counts miss packets.
+        marked_flows:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.MarkedFlow'
+          title: marked_flows
+          description: 'For a wildcard: its flows that have most packets without a delivery, at most 20.'
         link_headers:
           type: array
           items:
@@ -1762,7 +1774,9 @@ components:
         protocol:
           type: string
           title: protocol
-          description: Lower-case name ("tcp", "udp", "icmp", "icmpv6", "sctp") or a decimal protocol number.
+          description: |-
+            Lower-case name ("tcp", "udp", "icmp", "icmpv6", "sctp") or a decimal protocol number. A selector may have "any".
+             With a destination prefix of length 0, that leaves out multicast, broadcast and IPv6 link-local destinations.
         source_address:
           type: string
           title: source_address
@@ -2591,6 +2605,25 @@ components:
           description: The period has too many loss sites. Only those with the most traces were grouped, so a group's counts may be too low.
       title: ListIncidentsResponse
       additionalProperties: false
+    hoptrace.v1.ListSwitchTenantsRequest:
+      type: object
+      properties:
+        switch_id:
+          type: string
+          title: switch_id
+      title: ListSwitchTenantsRequest
+      additionalProperties: false
+    hoptrace.v1.ListSwitchTenantsResponse:
+      type: object
+      properties:
+        tenants:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.SwitchTenant'
+          title: tenants
+          description: Ordered by name. The empty name has the NICs whose network has left the inventory.
+      title: ListSwitchTenantsResponse
+      additionalProperties: false
     hoptrace.v1.ListTracesRequest:
       type: object
       properties:
@@ -2724,6 +2757,25 @@ components:
           $ref: '#/components/schemas/hoptrace.v1.UnderlayReport'
       title: LossSite
       additionalProperties: false
+    hoptrace.v1.LostFlow:
+      type: object
+      properties:
+        flow:
+          title: flow
+          description: The flow of a request that traces it with the same vm and nic. That is the forward flow in both directions.
+          $ref: '#/components/schemas/hoptrace.v1.Flow'
+        marked_count:
+          type: integer
+          title: marked_count
+        lost_count:
+          type: integer
+          title: lost_count
+        site_index:
+          type: integer
+          title: site_index
+          description: The index in loss_sites of the site that took most of them.
+      title: LostFlow
+      additionalProperties: false
     hoptrace.v1.MarginPause:
       type: object
       properties:
@@ -2791,6 +2843,21 @@ components:
       title: MarkPeriod
       additionalProperties: false
       description: MarkPeriod is the packets of a direction that were marked in one period.
+    hoptrace.v1.MarkedFlow:
+      type: object
+      properties:
+        flow:
+          title: flow
+          description: As at the first hop of the forward direction. It has any client port, unless that would give the wildcard itself.
+          $ref: '#/components/schemas/hoptrace.v1.Flow'
+        packet_ids:
+          type: string
+          title: packet_ids
+          format: byte
+          description: The packets and their replies, as in Trail.packet_ids.
+      title: MarkedFlow
+      additionalProperties: false
+      description: MarkedFlow is a part of a wildcard, with the packets that were marked in it.
     hoptrace.v1.MatchCounts:
       type: object
       properties:
@@ -3789,6 +3856,26 @@ components:
       title: SwitchCheck
       additionalProperties: false
       description: SwitchCheck is the state of one switch now.
+    hoptrace.v1.SwitchTenant:
+      type: object
+      properties:
+        tenant:
+          type: string
+          title: tenant
+        nics:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.NIC'
+          title: nics
+          description: The NICs that are attached to the switch or have it in their gateway_ids, ordered by vm and name.
+        routed_network_ids:
+          type: array
+          items:
+            type: string
+          title: routed_network_ids
+          description: The networks that have the switch in router_ids or gateway_ids, in order.
+      title: SwitchTenant
+      additionalProperties: false
     hoptrace.v1.TimelinePeriod:
       type: object
       properties:
@@ -3924,7 +4011,10 @@ components:
           description: May be empty if the VM has one NIC.
         flow:
           title: flow
-          description: The NIC's address is the source of an outbound flow or the destination of an inbound one.
+          description: |-
+            The NIC's address is the source of an outbound flow or the destination of an inbound one. Without flow, the trace is of
+             all that the NIC sends from its addresses. Without source_address and source_port, it is of the packets from the NIC's own
+             private destination_address and port, or of those to any other.
           $ref: '#/components/schemas/hoptrace.v1.Flow'
         packet_cap:
           type: integer
@@ -4485,6 +4575,42 @@ paths:
               schema:
                 $ref: '#/components/schemas/hoptrace.v1.GetVMResponse'
   /hoptrace.v1.InventoryService/ImportInventory: {}
+  /hoptrace.v1.InventoryService/ListSwitchTenants:
+    post:
+      tags:
+        - InventoryService
+      summary: ListSwitchTenants
+      description: ListSwitchTenants returns the tenants and the NICs that depend on a switch.
+      operationId: InventoryService_ListSwitchTenants
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/hoptrace.v1.ListSwitchTenantsRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/hoptrace.v1.ListSwitchTenantsResponse'
   /hoptrace.v1.InventoryService/UpdateInventory:
     post:
       tags:

@@ -10,25 +10,56 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// AnyProtocolName is the protocol of a pb.Flow that matches every protocol.
+const AnyProtocolName = "any"
+
 // Selector matches five-tuples. A port of 0 matches any port.
 type Selector struct {
 	Source, Destination         netip.Prefix
 	SourcePort, DestinationPort uint16
 	Protocol                    Protocol
+	// IsAnyProtocol makes the selector match every protocol. Protocol is then 0.
+	IsAnyProtocol bool
+}
+
+// HasPorts reports whether s can have ports.
+func (s Selector) HasPorts() bool { return s.IsAnyProtocol || s.Protocol.HasPorts() }
+
+// OmitsLinkTraffic reports whether s leaves out multicast, broadcast and IPv6 link-local destinations. A switch may answer
+// or discard such packets as part of its work, as in neighbor discovery.
+func (s *Selector) OmitsLinkTraffic() bool { return s.IsAnyProtocol && s.Destination.Bits() == 0 }
+
+// isLinkDestination depends only on the first byte of address, so that a datapath can do the same.
+func isLinkDestination(address netip.Addr) bool {
+	if address.Is4() {
+		return address.IsMulticast() || address.As4()[0] == math.MaxUint8
+	}
+	return address.As16()[0] >= 0xFE
+}
+
+// OmitClientPort returns s without its higher port, which is usually ephemeral.
+func (s Selector) OmitClientPort() Selector {
+	if s.SourcePort >= s.DestinationPort {
+		s.SourcePort = 0
+	} else if s.SourcePort != 0 {
+		s.DestinationPort = 0
+	}
+	return s
 }
 
 // Matches reports whether s matches tuple, whatever its network.
 func (s *Selector) Matches(tuple *Tuple) bool {
-	return s.Protocol == tuple.Protocol &&
+	return (s.Protocol == tuple.Protocol || s.IsAnyProtocol) &&
 		(s.SourcePort == 0 || s.SourcePort == tuple.SourcePort) &&
 		(s.DestinationPort == 0 || s.DestinationPort == tuple.DestinationPort) &&
 		(s.Source.Addr() == tuple.Source || s.Source.Contains(tuple.Source)) &&
-		(s.Destination.Addr() == tuple.Destination || s.Destination.Contains(tuple.Destination))
+		(s.Destination.Addr() == tuple.Destination || s.Destination.Contains(tuple.Destination)) &&
+		(!s.OmitsLinkTraffic() || !isLinkDestination(tuple.Destination))
 }
 
 // IsExact reports whether s matches only one five-tuple.
 func (s Selector) IsExact() bool {
-	return s.Source.IsSingleIP() && s.Destination.IsSingleIP() && (!s.Protocol.HasPorts() || (s.SourcePort != 0 && s.DestinationPort != 0))
+	return !s.IsAnyProtocol && s.Source.IsSingleIP() && s.Destination.IsSingleIP() && (!s.Protocol.HasPorts() || (s.SourcePort != 0 && s.DestinationPort != 0))
 }
 
 // Reverse returns the selector of the replies to the packets of s.
@@ -56,7 +87,9 @@ func (s Selector) Translate(translated Tuple) Selector {
 	if s.DestinationPort != 0 {
 		s.DestinationPort = translated.DestinationPort
 	}
-	s.Protocol = translated.Protocol
+	if !s.IsAnyProtocol {
+		s.Protocol = translated.Protocol
+	}
 	return s
 }
 
@@ -72,7 +105,7 @@ func (s Selector) FirstTuple() Tuple {
 // Proto returns s as a message.
 func (s Selector) Proto() *pb.Flow {
 	return &pb.Flow{
-		Protocol:           s.Protocol.String(),
+		Protocol:           s.FormatProtocol(),
 		SourceAddress:      formatPrefix(s.Source),
 		SourcePort:         encodePort(s.SourcePort),
 		DestinationAddress: formatPrefix(s.Destination),
@@ -82,13 +115,21 @@ func (s Selector) Proto() *pb.Flow {
 
 // String returns s in the form "tcp 10.0.1.5:* -> [2001:db8::9]:443".
 func (s Selector) String() string {
-	return s.Protocol.String() + " " + s.formatEndpoint(s.Source, s.SourcePort) +
+	return s.FormatProtocol() + " " + s.formatEndpoint(s.Source, s.SourcePort) +
 		" -> " + s.formatEndpoint(s.Destination, s.DestinationPort)
+}
+
+// FormatProtocol returns the name or the number of the protocol of s, or AnyProtocolName.
+func (s Selector) FormatProtocol() string {
+	if s.IsAnyProtocol {
+		return AnyProtocolName
+	}
+	return s.Protocol.String()
 }
 
 func (s Selector) formatEndpoint(prefix netip.Prefix, port uint16) string {
 	address := formatPrefix(prefix)
-	if !s.Protocol.HasPorts() {
+	if !s.HasPorts() {
 		return address
 	}
 	if prefix.Addr().Is6() {
@@ -104,8 +145,10 @@ func (s Selector) formatEndpoint(prefix netip.Prefix, port uint16) string {
 func SelectorFromProto(message *pb.Flow) (Selector, error) {
 	var selector Selector
 	var err error
-	if selector.Protocol, err = ParseProtocol(message.GetProtocol()); err != nil {
-		return Selector{}, err
+	if selector.IsAnyProtocol = strings.EqualFold(message.GetProtocol(), AnyProtocolName); !selector.IsAnyProtocol {
+		if selector.Protocol, err = ParseProtocol(message.GetProtocol()); err != nil {
+			return Selector{}, err
+		}
 	}
 	if selector.Source, err = parsePrefix("source_address", message.GetSourceAddress()); err != nil {
 		return Selector{}, err
@@ -117,10 +160,10 @@ func SelectorFromProto(message *pb.Flow) (Selector, error) {
 		return Selector{}, fmt.Errorf("source_address %s and destination_address %s are of different IP versions",
 			message.GetSourceAddress(), message.GetDestinationAddress())
 	}
-	if selector.SourcePort, err = decodePort("source_port", message.SourcePort, selector.Protocol); err != nil {
+	if selector.SourcePort, err = decodePort("source_port", message.SourcePort, selector); err != nil {
 		return Selector{}, err
 	}
-	if selector.DestinationPort, err = decodePort("destination_port", message.DestinationPort, selector.Protocol); err != nil {
+	if selector.DestinationPort, err = decodePort("destination_port", message.DestinationPort, selector); err != nil {
 		return Selector{}, err
 	}
 	return selector, nil
@@ -144,12 +187,12 @@ func formatPrefix(prefix netip.Prefix) string {
 	return prefix.String()
 }
 
-func decodePort(field string, port *uint32, protocol Protocol) (uint16, error) {
+func decodePort(field string, port *uint32, selector Selector) (uint16, error) {
 	switch {
 	case port == nil:
 		return 0, nil
-	case !protocol.HasPorts():
-		return 0, fmt.Errorf("%s is %d, but protocol %s has no ports", field, *port, protocol)
+	case !selector.HasPorts():
+		return 0, fmt.Errorf("%s is %d, but protocol %s has no ports", field, *port, selector.Protocol)
 	case *port == 0 || *port > math.MaxUint16:
 		return 0, fmt.Errorf("%s is %d, expected 1 to 65535, or no value for any port", field, *port)
 	}

@@ -64,6 +64,9 @@ func TupleFromProto(message *pb.NetworkFlow) (Tuple, error) {
 	if !selector.Source.IsSingleIP() || !selector.Destination.IsSingleIP() {
 		return Tuple{}, fmt.Errorf("flow %s has an address prefix, expected single addresses", selector)
 	}
+	if selector.IsAnyProtocol {
+		return Tuple{}, fmt.Errorf("flow %s has any protocol, expected one", selector)
+	}
 	tuple := selector.FirstTuple()
 	tuple.Network = message.GetNetwork()
 	return tuple, nil

@@ -47,6 +47,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [maintenance](maintenance.md) | Keep a sample on one side of a migration, and fetch a drained gateway's records at the reroute | Traces of migrating VMs from 39% to 99% conclusive in the simulation |
 | [attachment](attachment.md) | One invariant for late records, instead of special cases | A relaxed check was withdrawn; its replacement excuses no injected defect |
 | [stored-wording](stored-wording.md) | The committing controller stores a verdict's wording beside it | An upgrade cannot change it, for 122 bytes in the archive and the time of one read |
+| [vague-tickets](vague-tickets.md) | A selector of any protocol with one origin for each address; an index of switch hashes | A VM alone can be traced; a switch's tenants take 25 ms among 3 million VMs |
 | [underlay-report](underlay-report.md) | Leaves carry their outer header, and evidence keeps it only for a lossy link | A pattern is stated in 6 of 728,000 samples without one |
 | [verdict-lead](verdict-lead.md) | A verdict begins with four lines, built from the same groups and advice as its headline | At most 25 words a line, and a last line of constants |
 | [verdict-wording](verdict-wording.md) | Headline, next step and lists render one list of groups, ordered by size | An unproven group can lead, and the three cannot disagree |

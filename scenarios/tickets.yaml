@@ -74,6 +74,34 @@ flows:
     trace: {wildcards: [destination_address, source_port]}
     expect: {outcome: no_loss}
 
+  - name: whole-nic-healthy
+    description: the request has only the VM, which sends TCP and UDP
+    path: [host-1, router-1, router-2, host-2]
+    traffic: {source_port_count: 4}
+    trace: {wildcards: [flow]}
+    expect: {outcome: no_loss, forward: no_loss, reply: no_loss}
+
+  - name: whole-nic-one-protocol-denied
+    ip_version: 6
+    path: [host-1, router-1, router-2, {switch: host-2, acl: [{id: "41", action: deny, protocol: udp}, {id: "200", action: allow}]}]
+    traffic: {source_port_count: 4}
+    trace: {wildcards: [flow]}
+    expect: {outcome: denied, at: host-2, rule_id: "41"}
+
+  - name: whole-nic-replies-lost-behind-nat
+    path: [host-1, router-1, router-2, {switch: nat-1, role: nat}, outside]
+    traffic: {source_port_count: 4}
+    trace: {wildcards: [flow]}
+    faults: [{kind: link_drop, hop: nat-1, direction: reply, probability: 0.4}]
+    expect: {outcome: dropped, direction: reply, from: nat-1, before: router-2}
+
+  - name: inbound-of-any-protocol
+    path: [outside, {switches: [gateway-2, gateway-1]}, router-1, host-3]
+    traffic: {source_port_count: 4}
+    trace: {wildcards: [protocol]}
+    faults: [{kind: link_drop, hop: router-1, probability: 0.3}]
+    expect: {outcome: dropped, from: router-1, before: host-3}
+
   - name: sparse-flow
     description: the window ends long before the cap
     path: [host-1, router-1, router-2, host-2]

@@ -107,6 +107,8 @@ type AgentPauser interface {
 type Features struct {
 	// Marking means that the switch can be a first hop. Without it, the switch must refuse samplers.
 	Marking bool
+	// AnyProtocol means that a sampler can match every protocol.
+	AnyProtocol bool
 	// Probes means that the switch forwards probes and, with Marking, sends them. Without it, it must refuse to send any.
 	Probes bool
 	// ForwardsProbes means that the switch forwards probes, although it sends none.
@@ -170,6 +172,7 @@ func ListChecks(features Features) []Check {
 	}{
 		{features.Marking, Check{"Marking", checkMarking}},
 		{features.Marking, Check{"Filter", checkFilter}},
+		{features.Marking && features.AnyProtocol, Check{"AnyProtocol", checkAnyProtocol}},
 		{features.Marking && (features.Stalls || features.AgentPause), Check{"Stall", func(s *session) { checkStall(s, features) }}},
 		{!features.Marking, Check{"SamplerRefused", checkSamplerRefused}},
 		{features.Probes || features.ForwardsProbes, Check{"ProbeForwarded", checkProbeForwarded}},

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -160,6 +161,30 @@ func checkFilter(s *session) {
 	requireCount(0)
 	send(synFlag, payloadSize)
 	requireCount(1)
+}
+
+// checkAnyProtocol requires that a sampler for all that an address sends omits other sources, multicast and broadcast.
+func checkAnyProtocol(s *session) {
+	s.arm(&pb.Subscribe{})
+	sampler, datagram := makeSampler(s.status.GetEpoch()), ToTunnel.GetFlow()
+	sampler.Selector = flow.Selector{
+		IsAnyProtocol: true, Source: datagram.Selector().Source, Destination: netip.PrefixFrom(netip.IPv4Unspecified(), 0),
+	}.Proto()
+	s.applySampler(sampler, pb.SamplerState_sampler_open)
+	foreign, multicast, broadcast, segment := datagram, SilentDrop.GetFlow(), SilentDrop.GetFlow(), datagram
+	foreign.Source, multicast.Destination, broadcast.Destination = datagram.Source.Next(), netip.MustParseAddr("224.0.0.251"), netip.MustParseAddr("255.255.255.255")
+	segment.Protocol = flow.TCP
+	for _, frame := range [][]byte{
+		buildUDPFrame(foreign, 0), buildUDPFrame(multicast, 1), buildUDPFrame(broadcast, 2), buildUDPFrame(datagram, 3), buildTCPFrame(segment, synFlag, 0),
+	} {
+		s.requireSuccess("send from the port", s.target.SendFromPort(frame))
+	}
+	// A watermark has the samplers as they stood before its drain.
+	s.passWatermark()
+	s.passWatermark()
+	if status := s.getSampler(); status.GetMatchedCount() != 2 || status.GetMarkedCount() == 0 {
+		s.Fatalf("the sampler for {%v} is {%v}, expected a mark and 2 matches: the unicast datagram and the segment", sampler.GetSelector(), status)
+	}
 }
 
 // checkStall requires that a paused switch does not look like an idle flow, and that an idle flow is no stall.

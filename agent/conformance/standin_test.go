@@ -22,7 +22,7 @@ import (
 )
 
 var standInFeatures = conformance.Features{
-	Marking: true, Probes: true, Stalls: true, FlowCounters: true, Translation: true, Fragments: true, TunnelHeaders: true, Fingerprints: true,
+	Marking: true, AnyProtocol: true, Probes: true, Stalls: true, FlowCounters: true, Translation: true, Fragments: true, TunnelHeaders: true, Fingerprints: true,
 	CompactMarks: true, FullTunnel: true, DropHistory: true,
 }
 
@@ -259,7 +259,7 @@ func (s *standIn) SetPaused(isPaused bool) error {
 func (s *standIn) Restart() error {
 	config := agent.Config{
 		Clock: agent.NewSystemClock(), ArmPerTrace: !s.armAhead, HooksAllPackets: s.defect != hasNoFlowCounters, HasFingerprints: true, HasCompactMarks: true,
-		AcceptsProbeProtocol: true, CountsDrops: true,
+		AcceptsProbeProtocol: true, CountsDrops: true, MatchesAnyProtocol: true,
 	}
 	if s.hasOffload {
 		s.agent = s.StartOffloadingAgent(config, agent.New)

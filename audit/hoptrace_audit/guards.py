@@ -33,7 +33,7 @@ LEAST_ROLES = {
 LEAST_STREAM_ROLES = {"TraceService/WatchTrace": "viewer", "InventoryService/ImportInventory": "admin", "InventoryService/ExportInventory": "admin",
                       "AdminService/Backup": "admin", "AdminService/Restore": "admin"}
 INVALID_FIELDS: list[tuple[str, object]] = [
-    ("vm", ""), ("vm", "vm-unknown"), ("vm", "v" * 5000), ("nic", "eth9"), ("flow", None), ("packet_cap", 1001), ("packet_cap", -1),
+    ("vm", ""), ("vm", "vm-unknown"), ("vm", "v" * 5000), ("nic", "eth9"), ("flow", {}), ("packet_cap", 1001), ("packet_cap", -1),
     ("packet_cap", 2**32), ("marks_per_second", 1001), ("marks_per_second", 0.001), ("marks_per_second", -1), ("marks_per_second", "NaN"),
     ("marks_per_second", "Infinity"), ("window", "3601s"), ("window", "-1s"), ("window", "315576000000s"), ("deadline", "3901s"),
     ("deadline", "0.5s"), ("deadline", "-5s"), ("directions", 9), ("directions", "sideways"), ("note", "n" * 1025), ("packetcap", 5),

@@ -57,7 +57,7 @@ func TestBatchPacketCapMayHaveAZeroFraction(t *testing.T) {
 func TestBatchWithMalformedRowsSubmitsNothing(t *testing.T) {
 	service := useService(t)
 	for text, expectedMessages := range map[string][]string{
-		batchFile + "mtu,,10.0.1.5 -> 10.0.2.9\nmtu,,":  {"line 4: the protocol is missing", "line 5: the flow is empty"},
+		batchFile + "mtu,,10.0.1.5 -> db\n,eth0,":       {"line 4: the source or destination address is missing", "line 5: the flow is empty"},
 		"vm;flow;rate\nmtu;" + exampleFlow + ";1,5":     {`line 2: rate is "1,5"`},
 		"vm,flow,window\nmtu," + exampleFlow + ",30":    {`window is "30", expected a duration`},
 		"vm,flow,protocol\nmtu," + exampleFlow + ",udp": {"both flow and protocol"},

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,18 +78,9 @@ func (s *session) printDrops(response *pb.ListDropsResponse) (err error) {
 		}
 		printParagraph(drops.Omission)
 		if index := slices.IndexFunc(drops.Causes, func(cause explain.DropCause) bool { return cause.Flow != "" }); index >= 0 {
-			printParagraph("Trace it: " + formatTraceCommand(drops.Causes[index]))
+			cause := drops.Causes[index]
+			printParagraph("Trace it: " + explain.FormatTraceCommand(cause.VM, cause.NIC, cause.Flow))
 		}
 	}
 	return errors.Join(err, s.printLine(explain.DropsCaveat, nil))
-}
-
-func formatTraceCommand(cause explain.DropCause) string {
-	command := "hoptrace trace"
-	for _, option := range [][2]string{{"vm", cause.VM}, {"nic", cause.NIC}, {"flow", cause.Flow}} {
-		if option[1] != "" {
-			command += fmt.Sprintf(" --%s '%s'", option[0], strings.ReplaceAll(option[1], "'", `'\''`))
-		}
-	}
-	return command
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curiocloud/hoptrace/internal/cli/client"
+	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
 )
@@ -27,7 +28,7 @@ func newParentCommand(use, short string, children ...*cobra.Command) *cobra.Comm
 func newInventoryCommand() *cobra.Command {
 	return newParentCommand("inventory", "Import, export, update and read the switches, networks and NICs",
 		newImportCommand(), newImportOVNCommand(), newExportCommand(),
-		withInventory(&cobra.Command{Use: "get VM", Short: "Print a VM's NICs", Args: cobra.ExactArgs(1)}, printVM),
+		newInventoryGetCommand(),
 		newParentCommand("update", "Add or change one entry", newUpdateNICCommand(), newUpdateSwitchCommand(), newUpdateNetworkCommand()),
 		newParentCommand("remove", "Remove one entry, or those of a source", newRemoveSourceCommand(),
 			newRemoveCommand("nic VM NIC", func(names []string) *pb.InventoryEntries {
@@ -55,15 +56,55 @@ func withInventory(command *cobra.Command, run func(s *session, service inventor
 	})
 }
 
-func printVM(s *session, service inventoryService, arguments []string) error {
-	response, err := service.GetVM(s.ctx, connect.NewRequest(&pb.GetVMRequest{Vm: arguments[0]}))
+func newInventoryGetCommand() *cobra.Command {
+	command := &cobra.Command{Use: "get {VM | --switch SWITCH}", Short: "Print a VM's NICs, or the tenants and VMs of a switch"}
+	switchID := command.Flags().String("switch", "", "the `switch` whose tenants, VMs and routed networks are printed")
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if command.Flags().Changed("switch") {
+			return cobra.ExactArgs(0)(command, arguments)
+		}
+		return cobra.ExactArgs(1)(command, arguments)
+	}
+	return withInventory(command, func(s *session, service inventoryService, arguments []string) error {
+		if len(arguments) == 0 {
+			return printSwitchTenants(s, service, *switchID)
+		}
+		return printVM(s, service, arguments[0])
+	})
+}
+
+func newNICTable() *table {
+	return &table{header: []string{"VM", "NIC", "Tenant", "Switch", "Network", "Addresses", "Public addresses"}}
+}
+
+func addNICRow(nics *table, nic *pb.NIC, tenant string) {
+	nics.addRow(nic.GetVm(), nic.GetName(), tenant, nic.GetSwitchId(), nic.GetNetworkId(), strings.Join(nic.GetAddresses(), " "), strings.Join(nic.GetPublicAddresses(), " "))
+}
+
+func printSwitchTenants(s *session, service inventoryService, switchID string) error {
+	response, err := service.ListSwitchTenants(s.ctx, connect.NewRequest(&pb.ListSwitchTenantsRequest{SwitchId: switchID}))
 	if err != nil {
 		return err
 	}
-	result := &table{header: []string{"VM", "NIC", "Tenant", "Switch", "Network", "Addresses", "Public addresses"}}
+	s.printNotice("%s", explain.SummarizeSwitchTenants(switchID, response.Msg.GetTenants()))
+	tenants, nics := &table{header: []string{"Tenant", "NICs", "Routed networks"}}, newNICTable()
+	for _, tenant := range response.Msg.GetTenants() {
+		tenants.addRow(tenant.GetTenant(), fmt.Sprint(len(tenant.GetNics())), strings.Join(tenant.GetRoutedNetworkIds(), " "))
+		for _, nic := range tenant.GetNics() {
+			addNICRow(nics, nic, tenant.GetTenant())
+		}
+	}
+	return s.printResult(response.Msg, tenants, nics)
+}
+
+func printVM(s *session, service inventoryService, vm string) error {
+	response, err := service.GetVM(s.ctx, connect.NewRequest(&pb.GetVMRequest{Vm: vm}))
+	if err != nil {
+		return err
+	}
+	result := newNICTable()
 	for _, nic := range response.Msg.GetNics() {
-		result.addRow(nic.GetVm(), nic.GetName(), response.Msg.GetTenantsByNetworkId()[nic.GetNetworkId()], nic.GetSwitchId(), nic.GetNetworkId(),
-			strings.Join(nic.GetAddresses(), " "), strings.Join(nic.GetPublicAddresses(), " "))
+		addNICRow(result, nic, response.Msg.GetTenantsByNetworkId()[nic.GetNetworkId()])
 	}
 	return s.printResult(response.Msg, result)
 }

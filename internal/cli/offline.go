@@ -41,7 +41,7 @@ func newParseFlowCommand() *cobra.Command {
 			return err
 		}
 		output.printNotices(pasted.Notices)
-		message := pasted.Selector.Proto()
+		message := pasted.Proto()
 		encoded, err := json.Marshal(flowJSON{
 			message.GetProtocol(), message.GetSourceAddress(), message.SourcePort, message.GetDestinationAddress(), message.DestinationPort,
 			explain.FormatTCPFlags(pasted.Filter), explain.FormatSizeBounds(pasted.Filter),

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -16,16 +17,19 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-const flowUsage = "the five-tuple as `text`, typed or pasted from a log; - reads standard input"
+const flowUsage = "the five-tuple or one address as `text`, typed or pasted from a log; - reads standard input"
 
 func newTraceCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "trace [--vm VM [--nic NIC]] --flow TEXT",
+		Use:   "trace [--vm VM [--nic NIC]] [--flow TEXT]",
 		Short: "Trace a flow and wait for the verdict",
 		Long: "Trace marks a sample of a flow's packets, follows them hop by hop, and names where they are lost.\n" +
 			"The VM is the source of the flow or, for an inbound flow, its destination. Without --vm, the NIC is found by\n" +
-			"a public address of the flow, or by a private one with --tenant or --network.\n\n" + exitCodeHelp,
+			"a public address of the flow, or by a private one with --tenant or --network.\n" +
+			"Without --flow, it traces all that the NIC sends, with the replies, and lists the flows that lost packets.\n\n" + exitCodeHelp,
 		Example: `  hoptrace trace --vm vm-42 --nic eth0 --flow 'tcp 10.0.1.5:51514 -> 10.0.2.9:443'
+  hoptrace trace --vm vm-42
+  hoptrace trace --flow 203.0.113.7:443
   hoptrace trace --vm vm-42 --flow 'udp 10.0.1.5:* -> 10.0.2.9:53' --probe -o markdown
   hoptrace trace --flow 'tcp * -> 203.0.113.7:443' --tcp-flags syn
   hoptrace trace --tenant acme --flow 'tcp 10.0.1.5:* -> 10.0.2.9:443' --wait-for-loss --window 1h`,
@@ -35,9 +39,12 @@ func newTraceCommand() *cobra.Command {
 	command.Flags().StringVar(&request.Vm, "vm", "", "the VM's ID, or vm/nic")
 	command.Flags().StringVar(&request.Nic, "nic", "", "the NIC's name; optional if the VM has one NIC")
 	flowText := command.Flags().String("flow", "", flowUsage)
-	cobra.CheckErr(command.MarkFlagRequired("flow"))
+	command.MarkFlagsOneRequired("flow", "vm")
 	options := addSubmitFlags(command)
 	return withSession(command, func(s *session, _ []string) error {
+		if *flowText == "" && command.Flags().Changed("flow") { // An unset shell variable must not widen the trace.
+			return markInvalid(errors.New("--flow: the flow is empty; omit the flag to trace all that the VM sends"))
+		}
 		return s.submit(request, nil, *flowText, options)
 	})
 }
@@ -59,16 +66,16 @@ func newRerunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if *anySourcePort {
+		if *anySourcePort && earlier.GetRequest().GetFlow() != nil {
 			earlier.Request.Flow.SourcePort = nil
 		}
 		return s.submit(requesttext.NewRerun(earlier.GetRequest()), earlier, *flowText, options)
 	})
 }
 
-// submit creates a trace from request, whose flow flowText sets or, if it is not empty, replaces. earlier is nil unless it is a rerun.
+// submit creates a trace from request, whose flow flowText sets unless it is empty. earlier is nil unless it is a rerun.
 func (s *session) submit(request *pb.TraceRequest, earlier *pb.Trace, flowText string, options *submitOptions) error {
-	if flowText != "" || request.GetFlow() == nil {
+	if flowText != "" {
 		pasted, err := s.readFlow(flowText)
 		if err != nil {
 			return fmt.Errorf("--flow: %w", err)
@@ -98,6 +105,9 @@ func (s *session) submit(request *pb.TraceRequest, earlier *pb.Trace, flowText s
 	}
 	if isNICOpen {
 		s.printNotice("NIC: %s of tenant %s", explain.FormatPort(trace), trace.GetTenant())
+	}
+	if request.GetFlow() != nil && request.GetFlow().GetSourceAddress() == "" {
+		s.printNotice("Traced as: %s", explain.FormatSubject(trace))
 	}
 	if options.noWait && s.format == formatText {
 		return s.printText(explain.Sanitize(trace.GetId()) + "\n")

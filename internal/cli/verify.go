@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/input/rowfile"
 	"github.com/curiocloud/hoptrace/internal/storage/store/traceid"
 	"github.com/curiocloud/hoptrace/internal/verdict"
@@ -137,7 +138,7 @@ func checkExport(trace *pb.Trace) error {
 	case !trace.GetInbound() && origin.GetPort() != request.GetVm()+"/"+request.GetNic():
 		return fmt.Errorf("the evidence starts at port %q, but the request names %q", origin.GetPort(), explain.FormatPort(trace))
 	case !isSameFlow(origin.GetSelector(), request.GetFlow(), trace.GetInbound()):
-		return fmt.Errorf("the evidence is of the flow %s, but the request names %s", explain.FormatFlow(origin.GetSelector()), explain.FormatFlow(request.GetFlow()))
+		return fmt.Errorf("the evidence is of the flow %s, but the request names %s", explain.FormatFlow(origin.GetSelector()), explain.FormatSelection(request))
 	}
 	return nil
 }
@@ -165,6 +166,10 @@ func checkWording(trace *pb.Trace, stored *pb.Wording) error {
 
 // isSameFlow ignores the address at the traced NIC: the controller replaces it by a private or a public one of that NIC.
 func isSameFlow(marked, requested *pb.Flow, isInbound bool) bool {
+	if requested == nil {
+		selector, err := flow.SelectorFromProto(marked)
+		return err == nil && selector.OmitsLinkTraffic() && selector.SourcePort == 0 && selector.DestinationPort == 0
+	}
 	expected := &pb.Flow{}
 	if proto.Merge(expected, requested); isInbound {
 		expected.DestinationAddress = marked.GetDestinationAddress()

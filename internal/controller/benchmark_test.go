@@ -129,6 +129,16 @@ func BenchmarkFleet(b *testing.B) {
 			measureLoad(b, server, tracesPerSecond, func() { time.Sleep(5 * time.Second) })
 		})
 	}
+	b.Run("switch-tenants", func(b *testing.B) {
+		measureLoad(b, server, 170, func() {
+			for index := range 6 { // The first call builds the index.
+				startTime := time.Now()
+				response, err := server.inventory.ListSwitchTenants(b.Context(), connect.NewRequest(&pb.ListSwitchTenantsRequest{SwitchId: fmt.Sprint("host-", 200*index)}))
+				requireNoError(b, err)
+				fmt.Printf("%d tenants in %s\n", len(response.Msg.GetTenants()), time.Since(startTime))
+			}
+		})
+	})
 	b.Run("update-100-vms-singly", func(b *testing.B) {
 		measureLoad(b, server, 170, func() {
 			for index := range 100 {

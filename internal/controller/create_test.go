@@ -90,7 +90,7 @@ func TestCreateTraceRefusesBadRequests(t *testing.T) {
 		`vm is "vm-9"`:                    func(r *pb.TraceRequest) { r.Vm = "vm-9" },
 		`nic is "ens3"`:                   func(r *pb.TraceRequest) { r.Nic = "ens3" },
 		"eth0, eth1":                      func(r *pb.TraceRequest) { r.Vm, r.Flow.SourceAddress = "vm-2", "10.0.3.9" },
-		"flow is absent":                  func(r *pb.TraceRequest) { r.Flow = nil },
+		"flow is absent":                  func(r *pb.TraceRequest) { r.Vm, r.Flow = "", nil },
 		`source_address is "10.0.1"`:      func(r *pb.TraceRequest) { r.Flow.SourceAddress = "10.0.1" },
 		"destination_port is 65536":       func(r *pb.TraceRequest) { r.Flow.DestinationPort = new(uint32(65536)) },
 		"protocol is icmpv6":              func(r *pb.TraceRequest) { r.Flow.Protocol, r.Flow.DestinationPort = "icmpv6", nil },

@@ -32,21 +32,22 @@ const maxDecodingUpdateCount = 16
 
 // requiredRoles has the role of every method. It is checked before the request's body is read.
 var requiredRoles = map[string]auth.Role{
-	hoptracev1connect.TraceServiceCreateTraceProcedure:         auth.RoleTracer,
-	hoptracev1connect.TraceServiceCreateTracesProcedure:        auth.RoleTracer,
-	hoptracev1connect.TraceServiceWatchVerdictsProcedure:       auth.RoleViewer,
-	hoptracev1connect.TraceServiceCancelTraceProcedure:         auth.RoleTracer,
-	hoptracev1connect.TraceServiceCheckSwitchesProcedure:       auth.RoleTracer,
-	hoptracev1connect.TraceServiceGetTraceProcedure:            auth.RoleViewer,
-	hoptracev1connect.TraceServiceWatchTraceProcedure:          auth.RoleViewer,
-	hoptracev1connect.TraceServiceListTracesProcedure:          auth.RoleViewer,
-	hoptracev1connect.TraceServiceListIncidentsProcedure:       auth.RoleViewer,
-	hoptracev1connect.TraceServiceListDropsProcedure:           auth.RoleViewer,
-	hoptracev1connect.TraceServiceGetStatusProcedure:           auth.RoleViewer,
-	hoptracev1connect.InventoryServiceGetVMProcedure:           auth.RoleViewer,
-	hoptracev1connect.InventoryServiceImportInventoryProcedure: auth.RoleAdmin,
-	hoptracev1connect.InventoryServiceExportInventoryProcedure: auth.RoleAdmin,
-	hoptracev1connect.InventoryServiceUpdateInventoryProcedure: auth.RoleAdmin,
+	hoptracev1connect.TraceServiceCreateTraceProcedure:           auth.RoleTracer,
+	hoptracev1connect.TraceServiceCreateTracesProcedure:          auth.RoleTracer,
+	hoptracev1connect.TraceServiceWatchVerdictsProcedure:         auth.RoleViewer,
+	hoptracev1connect.TraceServiceCancelTraceProcedure:           auth.RoleTracer,
+	hoptracev1connect.TraceServiceCheckSwitchesProcedure:         auth.RoleTracer,
+	hoptracev1connect.TraceServiceGetTraceProcedure:              auth.RoleViewer,
+	hoptracev1connect.TraceServiceWatchTraceProcedure:            auth.RoleViewer,
+	hoptracev1connect.TraceServiceListTracesProcedure:            auth.RoleViewer,
+	hoptracev1connect.TraceServiceListIncidentsProcedure:         auth.RoleViewer,
+	hoptracev1connect.TraceServiceListDropsProcedure:             auth.RoleViewer,
+	hoptracev1connect.TraceServiceGetStatusProcedure:             auth.RoleViewer,
+	hoptracev1connect.InventoryServiceGetVMProcedure:             auth.RoleViewer,
+	hoptracev1connect.InventoryServiceListSwitchTenantsProcedure: auth.RoleViewer,
+	hoptracev1connect.InventoryServiceImportInventoryProcedure:   auth.RoleAdmin,
+	hoptracev1connect.InventoryServiceExportInventoryProcedure:   auth.RoleAdmin,
+	hoptracev1connect.InventoryServiceUpdateInventoryProcedure:   auth.RoleAdmin,
 }
 
 // Handler serves TraceService and InventoryService as gRPC, gRPC-Web and Connect. It must be wrapped in middleware

@@ -30,7 +30,7 @@ func (r *resolver) findReplySelector(nic *pb.NIC) *pb.Flow {
 		return nil
 	}
 	selector, err := flow.SelectorFromProto(r.plan.Origins[0].GetSelector())
-	if err != nil || !selector.Source.IsSingleIP() || !selector.Destination.IsSingleIP() ||
+	if err != nil || selector.IsAnyProtocol || !selector.Source.IsSingleIP() || !selector.Destination.IsSingleIP() ||
 		nic.GetNetworkId() != r.network.GetId() || len(filterAddresses(nic.GetAddresses(), selector.Destination)) == 0 {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -42,18 +43,37 @@ func (l Limits) normalizeRequest(sent *pb.TraceRequest) (*pb.TraceRequest, flow.
 	if err := validateTexts(sent); err != nil {
 		return nil, flow.Selector{}, err
 	}
-	selector, err := flow.SelectorFromProto(sent.GetFlow())
+	selector, err := parseFlow(sent.GetFlow())
 	if err != nil {
 		return nil, flow.Selector{}, fmt.Errorf("flow: %w", err)
 	}
-	if selector.Protocol == flow.ICMP && !selector.Source.Addr().Is4() || selector.Protocol == flow.ICMPv6 && selector.Source.Addr().Is4() {
-		return nil, flow.Selector{}, fmt.Errorf("flow: protocol is %s with source_address %s, expected icmp for IPv4 and icmpv6 for IPv6",
-			selector.Protocol, sent.GetFlow().GetSourceAddress())
-	}
 	request := proto.CloneOf(sent)
 	request.ProtoReflect().SetUnknown(nil)
-	request.Flow, request.DefaultedFields = selector.Proto(), listDefaultedFields(sent)
+	if request.DefaultedFields = listDefaultedFields(sent); sent.GetFlow() != nil {
+		request.Flow = selector.Proto()
+	}
 	return request, selector, errors.Join(l.fillSampling(request), l.fillTimes(request), fillDirections(request), normalizeModes(request, selector))
+}
+
+// parseFlow returns a selector without addresses if message is nil. An empty source_address matches any address.
+func parseFlow(message *pb.Flow) (flow.Selector, error) {
+	if message == nil {
+		return flow.Selector{IsAnyProtocol: true}, nil
+	}
+	if address, err := netip.ParseAddr(message.GetDestinationAddress()); err == nil && isEndpointOnly(message) {
+		message = proto.CloneOf(message)
+		message.SourceAddress = netip.PrefixFrom(address, 0).Masked().String()
+	}
+	selector, err := flow.SelectorFromProto(message)
+	if selector.Protocol == flow.ICMP && !selector.Source.Addr().Is4() || selector.Protocol == flow.ICMPv6 && selector.Source.Addr().Is4() {
+		return flow.Selector{}, fmt.Errorf("protocol is %s with source_address %s, expected icmp for IPv4 and icmpv6 for IPv6", selector.Protocol, message.GetSourceAddress())
+	}
+	return selector, err
+}
+
+// isEndpointOnly reports whether message gives only one end, and leaves the direction to the inventory.
+func isEndpointOnly(message *pb.Flow) bool {
+	return message != nil && message.GetSourceAddress() == "" && message.SourcePort == nil
 }
 
 func listDefaultedFields(sent *pb.TraceRequest) []string {
@@ -66,6 +86,7 @@ func listDefaultedFields(sent *pb.TraceRequest) []string {
 		{"window", sent.GetWindow().AsDuration() == 0}, {"deadline", sent.GetDeadline().AsDuration() == 0},
 		{"vm", sent.GetVm() == "" || slices.Contains(sent.GetDefaultedFields(), "vm")},
 		{"nic", sent.GetNic() == "" || slices.Contains(sent.GetDefaultedFields(), "nic")},
+		{"source_address", isEndpointOnly(sent.GetFlow())},
 		{"directions", sent.GetDirections() == pb.Directions_directions_unspecified},
 	} {
 		if field.isUnset {
@@ -88,11 +109,13 @@ func normalizeModes(request *pb.TraceRequest, selector flow.Selector) error {
 	case err != nil:
 		return fmt.Errorf("filter: %w", err)
 	case filter.TCPFlagMask != 0 && selector.Protocol != flow.TCP:
-		return fmt.Errorf("filter has a condition on TCP flags, but flow.protocol is %s", selector.Protocol)
+		return fmt.Errorf("filter has a condition on TCP flags, but flow.protocol is %s", selector.FormatProtocol())
 	case request.GetProbe() && request.GetFilter() != nil:
 		return errors.New("filter is set with probe, expected one of them: a filter selects among real packets")
 	case request.GetProbe() && request.GetWaitForLoss():
 		return errors.New("wait_for_loss is set with probe, expected one of them: an idle flow has no packets to count")
+	case request.GetProbe() && selector.IsAnyProtocol:
+		return errors.New("flow.protocol is any with probe, expected a flow with one protocol: a probe is one packet that the tenant could send")
 	case request.GetProbe() && (!selector.Source.IsSingleIP() || !selector.Destination.IsSingleIP()):
 		return fmt.Errorf("flow is %q with probe, expected one source_address and one destination_address: a probe is one packet that the tenant could send", selector)
 	case request.GetProbe() && selector.Protocol.HasPorts() && selector.DestinationPort == 0:
@@ -108,8 +131,8 @@ func validateTexts(request *pb.TraceRequest) error {
 		return err
 	}
 	message := request.GetFlow()
-	if message == nil {
-		return errors.New("flow is absent, expected a protocol, a source_address and a destination_address")
+	if message == nil && request.GetVm() == "" {
+		return errors.New("flow is absent and vm is empty, expected a flow, a vm or both")
 	}
 	return errors.Join(
 		validateText("flow.protocol", message.GetProtocol(), maxFlowFieldBytes),

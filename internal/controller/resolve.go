@@ -69,6 +69,12 @@ func (l Limits) resolveRequest(ctx context.Context, view *store.Inventory, reque
 		TraceReplies: request.GetDirections() == pb.Directions_both_directions, Probe: request.GetProbe(), WaitsForLoss: request.GetWaitForLoss(),
 		IsBatch: request.GetIsBatch(),
 	}}
+	// The gateways see only some of the clients of a private address, and its NIC sees the answers to all.
+	if slices.Contains(request.GetDefaultedFields(), "source_address") && !request.GetProbe() && request.GetFilter() == nil &&
+		len(filterAddresses(nic.GetAddresses(), selector.Destination)) > 0 && len(filterAddresses(nic.GetPublicAddresses(), selector.Destination)) == 0 {
+		selector = selector.Reverse()
+		request.Flow = selector.Proto()
+	}
 	isSource, isDestination := hasAddress(nic, selector.Source), hasAddress(nic, selector.Destination)
 	// If both sides match, an exact destination outweighs a source prefix that merely includes the NIC.
 	inbound := isDestination && (!isSource || selector.Destination.IsSingleIP() && !selector.Source.IsSingleIP())
@@ -78,6 +84,8 @@ func (l Limits) resolveRequest(ctx context.Context, view *store.Inventory, reque
 		}
 	}
 	switch {
+	case request.GetFlow() == nil:
+		err = r.resolveWholeNIC()
 	case inbound:
 		err = r.resolveInbound(ctx, selector)
 	case isSource:
@@ -118,6 +126,20 @@ func (r *resolver) isOnlyReceiver(ctx context.Context, selector flow.Selector) (
 	}
 	receivers, err := r.view.FindNICs(ctx, r.network.GetId(), selector.Destination.Addr())
 	return len(receivers) < 2, err
+}
+
+// resolveWholeNIC adds an origin for each private address of the NIC. The counters of replies need a single address.
+func (r *resolver) resolveWholeNIC() error {
+	for _, family := range []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()} {
+		destination := netip.PrefixFrom(family, 0)
+		for _, source := range filterAddresses(r.nic.GetAddresses(), destination) {
+			r.addNICOrigin(r.nic, flow.Selector{IsAnyProtocol: true, Source: source, Destination: destination})
+		}
+	}
+	if len(r.plan.Origins) == 0 {
+		return newError(connect.CodeFailedPrecondition, "flow is absent, and nic %q has no addresses in the inventory", inventory.FormatPortName(r.nic))
+	}
+	return nil
 }
 
 func (r *resolver) resolveOutbound(ctx context.Context, selector flow.Selector) error {

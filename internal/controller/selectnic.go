@@ -38,15 +38,19 @@ func selectNIC(ctx context.Context, view *table.View, request *pb.TraceRequest, 
 		return nil, newInvalidArgument("vm is %q, which is not in the inventory", request.GetVm())
 	}
 	var names []string
+	isWholeNIC := request.GetFlow() == nil
 	var candidates []*pb.NIC
 	for _, nic := range nics {
 		names = append(names, nic.GetName())
-		if nic.GetName() == nicName || nicName == "" && (len(nics) == 1 || hasAddress(nic, selector.Source) || hasAddress(nic, selector.Destination)) {
+		if nic.GetName() == nicName || nicName == "" && (len(nics) == 1 || isWholeNIC || hasAddress(nic, selector.Source) || hasAddress(nic, selector.Destination)) {
 			candidates = append(candidates, nic)
 		}
 	}
 	if len(candidates) > 1 && request.GetNetwork() != "" {
 		candidates = slices.DeleteFunc(candidates, func(nic *pb.NIC) bool { return nic.GetNetworkId() != request.GetNetwork() })
+	}
+	if len(candidates) > 1 && isWholeNIC {
+		return nil, newInvalidArgument("vm %q has %d NICs, and a trace covers one; expected one of these as nic: %.1000s", vm, len(nics), strings.Join(names, ", "))
 	}
 	if len(candidates) > 1 { // A wildcard contains an address of every NIC.
 		candidates = slices.DeleteFunc(candidates, func(nic *pb.NIC) bool {

@@ -131,6 +131,7 @@ func buildDirection(analysis *proof.Analysis, sample *proof.Sample) *pb.Directio
 		causeIndex := max(0, slices.Index(result.LossSites, sites[index]), slices.Index(result.Uncertainties, uncertainties[index]))
 		addPacketGroup(result, &pb.PacketGroup{Fate: group.State, NodeIndexes: nodeIndexes, CauseIndex: uint32(causeIndex), MayBeUnused: isUnusedDiscovery(analysis, group)}, group.PacketIDs)
 	}
+	result.LostFlows = listLostFlows(analysis.Evidence.GetMarkedFlows(), result)
 	decideOutcome(analysis, result, sample)
 	nameUnmarkedSites(analysis, result, sample)
 	describeUnderlay(analysis, result, sample)

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/agent/wire"
+	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/util/packetset"
 	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	"github.com/curiocloud/hoptrace/internal/verdict/proof"
@@ -135,12 +136,29 @@ func validateEvidence(evidence *pb.Evidence) error {
 			return fmt.Errorf("mark period %d exceeds packet_cap %d", index, evidence.GetPacketCap())
 		}
 	}
+	if err := validateMarkedFlows(evidence); err != nil {
+		return err
+	}
 	var seen packetset.Set
 	for index, stepGroup := range evidence.GetTrails() {
 		if err := validateStepGroup(evidence, stepGroup, seen); err != nil {
 			return fmt.Errorf("step group %d: %w", index, err)
 		}
 		seen = seen.Union(stepGroup.GetPacketIds())
+	}
+	return nil
+}
+
+func validateMarkedFlows(evidence *pb.Evidence) error {
+	var seen packetset.Set
+	for index, marked := range evidence.GetMarkedFlows() {
+		if _, err := flow.SelectorFromProto(marked.GetFlow()); err != nil {
+			return fmt.Errorf("marked flow %d: %w", index, err)
+		}
+		if len(marked.GetPacketIds()) > int(evidence.GetPacketCap())/8+1 || countSharedIDs(marked.GetPacketIds(), seen) > 0 {
+			return fmt.Errorf("marked flow %d exceeds packet_cap %d or has a packet of another flow", index, evidence.GetPacketCap())
+		}
+		seen = seen.Union(marked.GetPacketIds())
 	}
 	return nil
 }

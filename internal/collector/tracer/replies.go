@@ -86,6 +86,10 @@ func (t *originTable) buildFollower(switchID, port string) *pb.Origin {
 	if parsed, err := flow.SelectorFromProto(selector); err == nil {
 		anyAddress := netip.PrefixFrom(parsed.Source.Addr(), 0).Masked().String()
 		for _, planned := range t.plan.GetOrigins() {
+			if parsed.IsAnyProtocol && planned.GetSelector().GetSourceAddress() != forward.GetSourceAddress() {
+				// The agent counts the replies to a NIC's further addresses as it does translated ones. A prefix would include other VMs.
+				continue
+			}
 			if planned.GetSelector().GetDestinationAddress() != forward.GetDestinationAddress() {
 				selector.SourceAddress = anyAddress
 			}

@@ -47,7 +47,7 @@ func (t *originTable) addReplyCounters(marker *origin, s *session, delivery *pb.
 		counter.EchoIdentifier = delivery.GetEchoIdentifier()
 	}
 	// A filter asks only for the connections whose requests pass it.
-	if isTranslated && !forward.IsExact() && !t.canFollowDeliveries(s) && marker.GetFilter() == nil {
+	if (isTranslated || forward.IsAnyProtocol) && !forward.IsExact() && !t.canFollowDeliveries(s) && marker.GetFilter() == nil {
 		t.addReplyCounter(counter)
 	}
 	for _, group := range t.getExitGroups() {

@@ -24,6 +24,7 @@ func (r *redactor) ownsRecords() bool {
 	r.addRecordedAddresses(evidence)
 	return !slices.ContainsFunc(events, func(event *pb.Event) bool { return !r.ownsEvent(event) }) &&
 		!slices.ContainsFunc(flows, func(seen *pb.NetworkFlow) bool { return !r.ownsFlow(seen.GetFlow()) }) &&
+		!slices.ContainsFunc(evidence.GetMarkedFlows(), func(marked *pb.MarkedFlow) bool { return !r.ownsEntryFlow(marked.GetFlow()) }) &&
 		!slices.ContainsFunc(evidence.GetDestinations(), func(destination *pb.Destination) bool {
 			return slices.ContainsFunc(destination.GetPorts(), func(name string) bool { return !r.isPortVisible(name) })
 		}) &&

@@ -64,6 +64,7 @@ func (f *Filter) Redact(ctx context.Context, trace *pb.Trace, progress *pb.Progr
 	for _, result := range directions {
 		r.redactNodes(result)
 		r.redactRefusedPackets(result)
+		r.redactLostFlows(result)
 	}
 	for _, result := range directions {
 		for _, cause := range append(slices.Clip(result.GetUncertainties()), result.GetCause()) {
@@ -196,7 +197,7 @@ func (r *redactor) isOwnPeer(address netip.Addr) bool {
 
 // isUntranslated reports whether address is the far end as the caller's own packets have it.
 func (r *redactor) isUntranslated(address netip.Addr) bool {
-	return r.knownAddresses[address] || (r.hasNoBackends && !address.IsPrivate() && r.requestedPeer.Contains(address))
+	return r.knownAddresses[address] || (r.hasNoBackends && !address.IsPrivate() && (r.trace.GetRequest().GetFlow() == nil || r.requestedPeer.Contains(address)))
 }
 
 // isFlowVisible does not check the near end of an outbound trace: any address to which that is translated stands for the traced NIC.
@@ -204,6 +205,19 @@ func (r *redactor) isFlowVisible(direction pb.Direction, seen *pb.Flow) bool {
 	near, peer := r.getEnds(direction, seen)
 	return !r.isNearEndLost && !r.isSenderLost && (r.isUntranslated(peer) || r.isOwnPeer(peer)) &&
 		(!r.trace.GetInbound() || r.isNearAddress(near))
+}
+
+// ownsEntryFlow reports whether the forward packets that had the flow entered at their first hop are the caller's. The traced
+// NIC has sent those of an outbound trace.
+func (r *redactor) ownsEntryFlow(entered *pb.Flow) bool {
+	destination := listAddresses(entered)[1]
+	return !r.isNearEndLost && !r.isSenderLost && (!r.trace.GetInbound() || hasAddress(r.nic, destination) && len(r.listForeignNICs(destination)) == 0)
+}
+
+func (r *redactor) redactLostFlows(result *pb.DirectionResult) {
+	flowCount := len(result.GetLostFlows())
+	result.LostFlows = slices.DeleteFunc(result.LostFlows, func(lost *pb.LostFlow) bool { return !r.ownsEntryFlow(lost.GetFlow()) })
+	r.trace.IsRedacted = r.trace.GetIsRedacted() || len(result.GetLostFlows()) < flowCount
 }
 
 func (r *redactor) redactNodes(result *pb.DirectionResult) {

@@ -142,7 +142,7 @@ func TestBrowserFollowsATraceFromPasteToVerdict(t *testing.T) {
 	tab.signIn("/", apitest.TracerToken)
 	tab.fill("vm", apitest.RunningVM)
 	tab.fill("flow", "IP 10.0.1.5.51514 > 10.0.2.9.443")
-	tab.waitForText("#flow-echo", "protocol is missing")
+	tab.waitForText("#flow-echo", "names no protocol")
 	tab.fill("flow", ": Flags [S]")
 	tab.waitForText("#flow-echo", "Understood as "+exampleFlow)
 	tab.inspectPage("form")

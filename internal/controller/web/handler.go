@@ -33,6 +33,8 @@ var files embed.FS
 // Service is the controller's trace service. It checks the role of the identity in each call's context.
 type Service interface {
 	hoptracev1connect.TraceServiceHandler
+	// ListSwitchTenants is that of the inventory service.
+	ListSwitchTenants(context.Context, *connect.Request[pb.ListSwitchTenantsRequest]) (*connect.Response[pb.ListSwitchTenantsResponse], error)
 	// StreamTrace is WatchTrace for a caller in this process. It calls send sequentially.
 	StreamTrace(ctx context.Context, id string, send func(*pb.WatchTraceResponse) error) error
 }
@@ -53,10 +55,11 @@ func newServer(service Service, authenticator auth.Authenticator, signOuts SignO
 		"outcomeTone": explain.GetOutcomeTone, "facts": explain.ListFacts, "formatTime": explain.FormatTime, "count": explain.FormatCount[uint32],
 		"describeOmittedMembers": explain.DescribeOmittedMembers,
 		"describeIncident":       explain.DescribeIncident, "describeUnreachable": explain.DescribeUnreachable, "incidentURL": formatIncidentURL,
-		"nextStep":     func(trace *pb.Trace) string { return explain.FormatNextStepWith(trace, explain.FormLabels) },
-		"increment":    func(index uint32) uint32 { return index + 1 },
-		"maxFormBytes": func() int { return maxFormBytes },
-		"list":         func(items ...string) []string { return items },
+		"nextStep":         func(trace *pb.Trace) string { return explain.FormatNextStepWith(trace, explain.FormLabels) },
+		"incidentSwitches": listIncidentSwitches,
+		"increment":        func(index uint32) uint32 { return index + 1 },
+		"maxFormBytes":     func() int { return maxFormBytes },
+		"list":             func(items ...string) []string { return items },
 	}).ParseFS(files, "templates/*.html"))
 	return &server{service, authenticator, signOuts, templates, logger}
 }
@@ -86,6 +89,7 @@ func NewHandler(service Service, authenticator auth.Authenticator, signOuts Sign
 		"POST /traces/{id}/cancel": s.cancelTrace,
 		"GET /check":               s.showCheck,
 		"GET /drops":               s.showDrops,
+		"GET /inventory":           s.showInventory,
 		"GET /incidents":           s.showIncidents,
 		"/":                        reportUnknownPage,
 	} {

@@ -101,8 +101,8 @@ func TestRefusedSubmissionsCreateNothing(t *testing.T) {
 	assertResponse(t, site.send(apitest.TracerToken, "/traces", form, "Sec-Fetch-Site", "same-site"), http.StatusForbidden)
 	assertResponse(t, site.send(apitest.TracerToken, "/traces", form, "Origin", "https://other.example"), http.StatusForbidden)
 	assertResponse(t, site.send(apitest.ViewerToken, "/traces", form), http.StatusForbidden, "expected at least tracer")
-	form.Set("flow", "10.0.1.5:1 -> 10.0.2.9:2")
-	assertResponse(t, site.send(apitest.TracerToken, "/traces", form), http.StatusBadRequest, "protocol is missing", "10.0.2.9:2</textarea>")
+	form.Set("flow", "db:1 -> 10.0.2.9:2")
+	assertResponse(t, site.send(apitest.TracerToken, "/traces", form), http.StatusBadRequest, "address is missing", "10.0.2.9:2</textarea>")
 	form.Set("flow", strings.Repeat("x", 64<<10))
 	assertResponse(t, site.send(apitest.TracerToken, "/traces", form), http.StatusBadRequest, "at most 65536 bytes")
 	if requests := site.service.ListRequests(); len(requests) != 0 {

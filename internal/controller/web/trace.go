@@ -35,6 +35,7 @@ type tracePage struct {
 	Lead     *pb.Lead
 	Headline string
 	Underlay []explain.UnderlayReport
+	Lost     *explain.LostFlows
 	// Paths has first the direction that leads the headline.
 	Paths    []pathView
 	Progress progressView
@@ -74,6 +75,7 @@ func (s *server) showTrace(writer http.ResponseWriter, request *http.Request) er
 		slices.Reverse(page.Paths)
 	}
 	page.Lead, page.Headline, page.Underlay = explain.FormatLead(trace), explain.FormatHeadline(trace), explain.DescribeUnderlay(trace)
+	page.Lost = explain.DescribeLostFlows(trace)
 	render(s, writer, http.StatusOK, "trace", page)
 	return nil
 }

@@ -150,7 +150,7 @@ func TestLinuxConforms(t *testing.T) {
 		t.Run(armAhead, func(t *testing.T) {
 			t.Parallel()
 			features := conformance.Features{
-				Marking: true, AgentPause: true, FlowCounters: true, Translation: true, Fragments: true, LossyLogs: true, TunnelHeaders: true, Fingerprints: true, CompactMarks: true, DropHistory: true,
+				Marking: true, AnyProtocol: true, AgentPause: true, FlowCounters: true, Translation: true, Fragments: true, LossyLogs: true, TunnelHeaders: true, Fingerprints: true, CompactMarks: true, DropHistory: true,
 			}
 			conformance.Run(t, features, func(t *testing.T) conformance.Switch { return startFixture(t, armAhead) })
 		})

@@ -16,6 +16,7 @@ type pasteCase struct {
 
 const (
 	connectionFlow = "tcp 10.0.1.5:51514 -> 10.0.2.9:443"
+	anyFlow        = "any 10.0.1.5:* -> 10.0.2.9:*"
 	serviceFlow    = "tcp 10.0.1.5:* -> 10.0.2.9:443"
 )
 
@@ -67,19 +68,19 @@ func TestICMPErrorIsNeverTheFlow(t *testing.T) {
 }
 
 func TestToolArgumentsNameNoProtocol(t *testing.T) {
-	const missing, microflow = "the protocol is missing", " ls1 'inport==\"p1\" && ip4.src==<A> && ip4.dst==<B>"
+	const missing, microflow = "names no protocol", " ls1 'inport==\"p1\" && ip4.src==<A> && ip4.dst==<B>"
 	checkPastes(t, []pasteCase{
-		{"ovn-trace --db=tcp:HOST:6642" + microflow + "'", "", missing},
-		{"ovn-trace --db=tcp:192.0.2.1:6642,tcp:192.0.2.2:6642" + microflow + "'", "", missing},
-		{"ovn-trace --db 'tcp:[2001:db8::1]:6642'" + microflow + "'", "", missing},
-		{"OVN_SB_DB=tcp:ovn-sb.example.net:6642 ovn-trace" + microflow + "'", "", missing},
+		{"ovn-trace --db=tcp:HOST:6642" + microflow + "'", anyFlow, missing},
+		{"ovn-trace --db=tcp:192.0.2.1:6642,tcp:192.0.2.2:6642" + microflow + "'", anyFlow, missing},
+		{"ovn-trace --db 'tcp:[2001:db8::1]:6642'" + microflow + "'", anyFlow, missing},
+		{"OVN_SB_DB=tcp:ovn-sb.example.net:6642 ovn-trace" + microflow + "'", anyFlow, missing},
 		{"ovn-trace --db=tcp:$HOST:6642" + microflow + " && icmp'", "icmp 10.0.1.5 -> 10.0.2.9", "inport"},
 		{"ovn-trace --db=tcp:192.0.2.1:6642" + microflow + " && udp.dst==53'", "udp 10.0.1.5:* -> 10.0.2.9:53", "inport"},
-		{"ovs-ofctl dump-flows tcp:127.0.0.1:6640 ip,nw_src=<A>,nw_dst=<B>", "", missing},
-		{"docker -H tcp://192.0.2.1:2375 logs app: <A>:51514 -> <B>:53", "", missing},
+		{"ovs-ofctl dump-flows tcp:127.0.0.1:6640 ip,nw_src=<A>,nw_dst=<B>", anyFlow, missing},
+		{"docker -H tcp://192.0.2.1:2375 logs app: <A>:51514 -> <B>:53", "any 10.0.1.5:51514 -> 10.0.2.9:53", missing},
 		{"ovn-trace --db=tcp:192.0.2.1:6642 <A>", "", "address is missing"},
-		{"grep timeout /var/log/udp/app.log: <A>:51514 -> <B>:443", "", missing},
-		{"tcpdump -i gre src host <A> and dst host <B>", "", missing},
+		{"grep timeout /var/log/udp/app.log: <A>:51514 -> <B>:443", "any 10.0.1.5:51514 -> 10.0.2.9:443", missing},
+		{"tcpdump -i gre src host <A> and dst host <B>", anyFlow, missing},
 		{"tcp://<A>:51514 -> tcp://<B>:443", connectionFlow, ""},
 		{"10.9.9.9 app: tcp:<A>:51514 -> <B>:443", connectionFlow, ""},
 		{"--flow tcp:<A>:51514 <B>:443", connectionFlow, ""},
@@ -119,7 +120,7 @@ func TestMaskedFieldsAreWildcards(t *testing.T) {
 		{start + "ipv4(src=<A>/0.0.0.0,dst=<B>,proto=17,frag=no),udp(src=0/0,dst=0/0)" + end, "udp 0.0.0.0/0:* -> 10.0.2.9:*", ""},
 		{start + "ipv4(dst=10.0.2.0/255.255.255.0,proto=6,frag=no),tcp(dst=443)" + end, "tcp 0.0.0.0/0:* -> 10.0.2.0/24:443", ""},
 		{start + "ipv4(src=<A>,dst=10.0.2.0/255.0.255.0,proto=6,frag=no)" + end, "tcp 10.0.1.5:* -> 10.0.0.0/8:*", "masks: dst=10.0.2.0/255.0.255.0"},
-		{start + "ipv4(src=<A>,dst=<B>,proto=6/0,frag=no)" + end, "", "the protocol is missing"},
+		{start + "ipv4(src=<A>,dst=<B>,proto=6/0,frag=no)" + end, anyFlow, "names no protocol"},
 		{start + "ipv4(src=0.0.0.0/0.0.0.0,dst=0.0.0.0/0.0.0.0,proto=6,frag=no)" + end, "", "both addresses are wildcards"},
 		{"ct_tuple4(src=<A>,dst=192.0.2.80,proto=6,tp_src=51514,tp_dst=80),ipv4(src=<A>,dst=<B>,proto=6),tcp(src=51514,dst=443)", connectionFlow, ""},
 		{"ipv6(src=::/::,dst=2001:db8::9/ffff:ffff::,proto=6,frag=no),tcp(src=0/0,dst=443)", "tcp [::/0]:* -> [2001:db8::/32]:443", ""},

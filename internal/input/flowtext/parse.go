@@ -27,6 +27,8 @@ const (
 // Result is what a text says about the packets to trace.
 type Result struct {
 	Selector flow.Selector
+	// IsEndpointOnly is set if the text has one address, perhaps with a port. That is the destination of Selector.
+	IsEndpointOnly bool
 	// Filter has the conditions of a filter or a rule, or is nil. The flags and the size of a logged packet are no conditions.
 	Filter *pb.PacketFilter
 	// Notices are sentences on what was ignored or interpreted. The user must see them.
@@ -50,7 +52,15 @@ func Parse(text string) (Result, error) {
 	for index, line := range lines {
 		lines[index] = removeTrailingComment(line)
 	}
-	separated, err := parseLine(strings.Join(lines, " "))
+	if len(lines) == 1 {
+		return parseEndpointOrLine(lines[0])
+	}
+	return parseWithAnyProtocol(lines)
+}
+
+// parseLines parses normalized text, to which it appends suffix. A line break may separate two tokens or split one.
+func parseLines(lines []string, suffix string) (Result, error) {
+	separated, err := parseLine(strings.Join(lines, " ") + suffix)
 	if _, isRefusal := errors.AsType[refusalError](err); len(lines) == 1 || isRefusal && !isHardWrapped(lines) {
 		return separated, err
 	}
@@ -59,14 +69,14 @@ func Parse(text string) (Result, error) {
 		readings = append(readings, separated)
 	}
 	for _, line := range listRejoinings(lines) {
-		if reading, rejoinError := parseLine(line); rejoinError == nil && (reading.Selector.DestinationPort != 0 || !errors.Is(err, errDetachedPort)) {
+		if reading, rejoinError := parseLine(line + suffix); rejoinError == nil && (reading.Selector.DestinationPort != 0 || !errors.Is(err, errDetachedPort)) {
 			readings = append(readings, reading)
 		}
 	}
 	if len(readings) == 0 {
 		return Result{}, err
 	}
-	return chooseReading(readings, lines)
+	return chooseReading(readings, lines, suffix)
 }
 
 // listRejoinings returns the texts that result if some line breaks split a token.
@@ -109,7 +119,7 @@ func isHardWrapped(lines []string) bool {
 // chooseReading returns the first reading that agrees with all others and has the most ports and conditions. A wrong
 // guess about a line break may hide one of those, but if it changes a value the text is ambiguous, unless a terminal
 // wrapped it.
-func chooseReading(readings []Result, lines []string) (Result, error) {
+func chooseReading(readings []Result, lines []string, suffix string) (Result, error) {
 	best := readings[0]
 	for _, reading := range readings[1:] {
 		switch {
@@ -117,7 +127,7 @@ func chooseReading(readings []Result, lines []string) (Result, error) {
 		case refines(reading, best):
 			best = reading
 		case isHardWrapped(lines):
-			return parseLine(strings.Join(lines, ""))
+			return parseLine(strings.Join(lines, "") + suffix)
 		case reading.Selector == best.Selector:
 			return Result{}, errors.New("a line break changes a condition on flags or size: put the filter on one line")
 		default:

@@ -193,9 +193,6 @@ func TestParseLinesWrappedInsideTokens(t *testing.T) {
 func TestParseErrors(t *testing.T) {
 	for text, expectedMessage := range map[string]string{
 		" \n":                                            "empty",
-		"10.0.1.5:51514 -> 10.0.2.9:443":                 "protocol is missing",
-		"ESTAB 0 0 10.0.1.5:51514 10.0.2.9:443":          "protocol is missing",
-		"IP 10.0.1.5.51514 > 10.0.2.9.443:":              "protocol is missing",
 		"10.0.1.5:1 -> 10.0.2.9:2 tcp or udp":            "protocols tcp and udp",
 		"dial tcp 10.0.2.9:443: i/o timeout":             `only "10.0.2.9:443"`,
 		"tcp web-1:80 -> db-1:5432":                      "host names are not resolved",

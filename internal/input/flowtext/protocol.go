@@ -70,7 +70,7 @@ func inferProtocol(line string, named []flow.Protocol) (flow.Protocol, error) {
 	case udpSignature.MatchString(line):
 		return flow.UDP, nil
 	default:
-		return 0, fmt.Errorf("the protocol is missing: add tcp, udp, icmp or sctp, as in %s", example)
+		return 0, errMissingProtocol
 	}
 }
 

@@ -44,9 +44,12 @@ func Parse(fields map[string]string, defaults *pb.TraceRequest) (request *pb.Tra
 
 // SetSelection sets the flow and the filter of request. Each of the two conditions is the first that is given of
 // tcpFlags or packetSize, that of pasted, and that of request. The notices say what of pasted does not apply.
+// The zero value of pasted gives no flow.
 func SetSelection(request *pb.TraceRequest, pasted flowtext.Result, tcpFlags, packetSize string) (notices []string, err error) {
 	pastedFlags, pastedSize := explain.FormatTCPFlags(pasted.Filter), explain.FormatSizeBounds(pasted.Filter)
-	request.Flow = pasted.Selector.Proto()
+	if request.Flow = nil; pasted.Selector.Source.IsValid() {
+		request.Flow = pasted.Proto()
+	}
 	if request.Filter, err = flowtext.OverrideFilter(request.GetFilter(), cmp.Or(tcpFlags, pastedFlags), cmp.Or(packetSize, pastedSize)); err != nil {
 		return nil, err
 	}
@@ -96,9 +99,10 @@ func DeriveKey(scope string, request *pb.TraceRequest) string {
 	return fmt.Sprintf("%x", digest[:16])
 }
 
+// parseFlow returns the zero value if fields have a vm and no flow.
 func parseFlow(fields map[string]string) (flowtext.Result, error) {
 	text, err := GetFlowText(fields)
-	if err != nil {
+	if err != nil || text == "" && fields["vm"] != "" {
 		return flowtext.Result{}, err
 	}
 	return flowtext.Parse(text)

@@ -125,6 +125,9 @@ func (c *traceCheck) checkDirection(direction *pb.DirectionResult) error {
 		}
 		lostIDs = lostIDs.Union(site.GetPacketIds())
 	}
+	if err := c.checkLostFlows(direction); err != nil {
+		return err
+	}
 	idsByState := map[pb.Fate]packetset.Set{}
 	var unusedIDs packetset.Set
 	for _, group := range direction.GetPacketGroups() {

@@ -296,7 +296,7 @@ func (s *AgentSettings) applyTo(config agent.Config) agent.Config {
 		return config
 	}
 	config.HooksAllPackets, config.ReportsDeliveriesFirst, config.CountsPrefixes, config.HasFingerprints, config.CountsDrops = true, true, true, true, true
-	config.KeepsUnmarkedVisits, config.AcceptsProbeProtocol, config.HasCompactMarks = true, true, !s.OmitsCompactMarks
+	config.KeepsUnmarkedVisits, config.AcceptsProbeProtocol, config.MatchesAnyProtocol, config.HasCompactMarks = true, true, true, !s.OmitsCompactMarks
 	return config
 }
 

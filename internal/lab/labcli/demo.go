@@ -57,7 +57,10 @@ func getStyle(output io.Writer) explain.Style {
 
 // formatTraceCommand returns the shell command by which program submits request, without its limits.
 func formatTraceCommand(program string, request *pb.TraceRequest) string {
-	text := fmt.Sprintf("%s trace --vm %s --nic %s --flow '%s'", program, request.GetVm(), request.GetNic(), explain.FormatFlow(request.GetFlow()))
+	text := fmt.Sprintf("%s trace --vm %s --nic %s", program, request.GetVm(), request.GetNic())
+	if request.GetFlow() != nil {
+		text += fmt.Sprintf(" --flow '%s'", explain.FormatFlow(request.GetFlow()))
+	}
 	if request.GetProbe() {
 		text += " --probe"
 	}

@@ -226,7 +226,7 @@ func (v *validator) completeTrace(key string, target *Trace, defaults Trace) {
 	checkChoice(v, key+".vm", target.VM, SourceVM, DestinationVM)
 	for index, field := range target.Wildcards {
 		checkChoice(v, fmt.Sprintf("%s.wildcards[%d]", key, index), field,
-			WildcardSourcePort, WildcardDestinationPort, WildcardSourceAddress, WildcardDestinationAddress)
+			WildcardSourcePort, WildcardDestinationPort, WildcardSourceAddress, WildcardDestinationAddress, WildcardProtocol, WildcardFlow)
 	}
 	v.checkTCPFlags(key+".filter.tcp_flags", target.Filter.TCPFlags)
 	v.checkTCPFlags(key+".filter.excluded_tcp_flags", target.Filter.ExcludedTCPFlags)

@@ -207,6 +207,9 @@ const (
 	WildcardDestinationPort    = "destination_port"
 	WildcardSourceAddress      = "source_address"
 	WildcardDestinationAddress = "destination_address"
+	// WildcardProtocol also gives every second source port of the traffic another protocol. So does WildcardFlow, whose request has no flow.
+	WildcardProtocol = "protocol"
+	WildcardFlow     = "flow"
 )
 
 // Trace describes the request that traces a flow.

@@ -48,6 +48,7 @@ func NewCommand() *cobra.Command {
 	flags.IntVar(&options.workerCount, "worker-count", runtime.GOMAXPROCS(0), "number of schedules that run at once")
 	flags.BoolVar(&options.FullSize, "full-size", false, "give every trace the default cap, window and deadline")
 	flags.BoolVar(&options.AttachmentFaults, "attachment-faults", false, "concentrate faults between a verdict and the end of its attachment period")
+	flags.BoolVar(&options.AnyProtocol, "any-protocol", false, "trace all that a NIC sends, with flows of mixed protocols")
 	flags.BoolVar(&options.CompactLinks, "compact-links", false, "make most links carry only the compact mark, and add its faults")
 	flags.StringVar(&options.Situation, "situation", "", "give every schedule up to three situations (any), or this one: "+strings.Join(situationNames, ", "))
 	flags.StringVar(&options.outputDirectory, "output-directory", "", "write the scripts of shrunk schedules here, as failures are found")

@@ -34,7 +34,7 @@ func (f *Flow) makeSender(startTime time.Duration) traffic.Flow {
 	return traffic.Flow{
 		ID: f.ID, Switch: f.Route[0].SwitchIDs[0], Port: f.getEntryPort(), Tuple: f.makeTuple(), SourcePortCount: f.SourcePortCount,
 		Pattern: f.Pattern, PacketsPerSecond: f.PacketsPerSecond, BurstSize: f.BurstSize, Sizes: f.Sizes, Reply: f.Reply,
-		Start: max(startTime, f.Start), End: f.End, IsCounted: true, Filter: traffic.Filter{MinSize: f.FilterMinSize},
+		Start: max(startTime, f.Start), End: f.End, IsCounted: true, MixesProtocols: f.AnyProtocol, Filter: traffic.Filter{MinSize: f.FilterMinSize},
 	}
 }
 
@@ -102,8 +102,7 @@ func (w *world) surveyPaths(f *runningFlow, route flowRoute, span history.Span) 
 		return
 	}
 	for offset := range max(1, f.SourcePortCount) {
-		emission := traffic.Emission{Size: traffic.DefaultSize, Tuple: f.senders[0].Tuple}
-		emission.Tuple.SourcePort += uint16(offset)
+		emission := traffic.Emission{Size: traffic.DefaultSize, Tuple: f.senders[0].GetConnection(offset)}
 		switchID, portName, frame := route.stages[0].SwitchIDs[0], f.getEntryPort(), f.senders[0].AppendFrame(nil, &emission, 0)
 		for isReply := false; frame != nil; isReply = true {
 			w.survey = &survey{switchIDs: []string{switchID}}

@@ -35,6 +35,8 @@ type Series struct {
 	AttachmentFaults bool
 	// CompactLinks makes most links plain VXLAN or leaves them no headroom, and adds the faults of compact marks.
 	CompactLinks bool
+	// AnyProtocol sets Flow.AnyProtocol for each flow without probes.
+	AnyProtocol bool
 	// Situation, if set, is one of situationNames that every schedule has, or anySituation for up to three of them.
 	Situation string
 }
@@ -84,6 +86,10 @@ func (s Series) Generate(seed uint64) *Schedule {
 	g.sortTraces()
 	if s.AttachmentFaults {
 		g.addAttachmentFaults()
+	}
+	for index := range g.Flows {
+		f := &g.Flows[index]
+		f.AnyProtocol = s.AnyProtocol && !slices.ContainsFunc(g.Traces, func(trace Trace) bool { return trace.FlowID == f.ID && (trace.Probe || trace.PacketCap < 2) })
 	}
 	return g.Schedule
 }

@@ -69,6 +69,9 @@ type Flow struct {
 	SourcePortCount  int                 `json:"source_port_count,omitempty"`
 	Sizes            []traffic.SizeRange `json:"sizes,omitempty"`
 	Reply            bool                `json:"reply,omitempty"`
+	// AnyProtocol gives the source ports alternating protocols. The traces are of all that the client's NIC sends, or of any
+	// protocol for a flow from outside.
+	AnyProtocol bool `json:"any_protocol,omitempty"`
 	// FilterMinSize restricts the flow's traces to packets of at least that size.
 	FilterMinSize int `json:"filter_min_size,omitempty"`
 	// Start is when the flow begins, or 0 for the start of the run.

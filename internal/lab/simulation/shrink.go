@@ -128,6 +128,7 @@ func (f *Flow) addSimplifications(edits *editList) {
 		addReset(edits, &f.Protocol, defaultFlow.Protocol)
 	}
 	addReset(edits, &f.SourcePortCount, 0)
+	addReset(edits, &f.AnyProtocol, false)
 	addReset(edits, &f.FilterMinSize, 0)
 	addRemovals(edits, &f.Sizes)
 	for index := range f.Route {

@@ -20,7 +20,7 @@ func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
 		minConclusiveShare float64
 	}{
 		{Series{}, 2000, 0.88}, {Series{FullSize: true}, 100, 0.95}, {Series{AttachmentFaults: true}, 1000, 0.8}, {Series{Situation: anySituation}, 500, 0.75},
-		{Series{CompactLinks: true}, 500, 0.65},
+		{Series{CompactLinks: true}, 500, 0.65}, {Series{AnyProtocol: true}, 300, 0.7},
 	} {
 		summary := testCase.series.RunSeeds(t.Context(), 1, testCase.scheduleCount, runtime.GOMAXPROCS(0), func(uint64, *Outcome) {})
 		for _, problem := range summary.ListProblems() {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -39,6 +40,12 @@ func (w *world) addTrace(trace *Trace, f *runningFlow) {
 	if f.SourcePortCount > 1 {
 		selector.SourcePort = 0
 	}
+	if f.AnyProtocol {
+		selector = flow.Selector{IsAnyProtocol: true, Source: selector.Source, Destination: selector.Destination}
+	}
+	if f.AnyProtocol && !f.FromOutside {
+		selector.Destination = netip.PrefixFrom(selector.Destination.Addr(), 0).Masked()
+	}
 	name := fmt.Sprint("trace-", trace.Tag)
 	request := &pb.TraceRequest{
 		Flow: selector.Proto(), PacketCap: trace.PacketCap, MarksPerSecond: trace.MarksPerSecond, Window: durationpb.New(trace.Window),
@@ -73,6 +80,14 @@ func (w *world) addTrace(trace *Trace, f *runningFlow) {
 		switchID := originIDs[(index+int(trace.Tag))%len(originIDs)]
 		stored.plan.Origins = append(stored.plan.Origins,
 			&pb.Origin{Direction: pb.Direction_forward, SwitchId: switchID, Port: f.getEntryPort(), Selector: request.GetFlow(), Filter: request.GetFilter()})
+	}
+	if f.AnyProtocol && !f.FromOutside {
+		// The NIC's address of the other family is idle, and comes first for every second trace.
+		idle := proto.CloneOf(stored.plan.Origins[0])
+		if idle.Selector.SourceAddress, idle.Selector.DestinationAddress = "fd99::1", "::/0"; f.IPv6 {
+			idle.Selector.SourceAddress, idle.Selector.DestinationAddress = "10.99.0.1", "0.0.0.0/0"
+		}
+		stored.plan.Origins = slices.Insert(stored.plan.Origins, int(trace.Tag%2), idle)
 	}
 	if last := f.Route[len(f.Route)-1]; trace.TraceReplies && !f.hasLoadBalancer() && slices.Contains(trace.HintSwitchIDs, last.SwitchIDs[0]) {
 		stored.plan.PredictedReplyOrigins = []*pb.Origin{{Direction: pb.Direction_reply, SwitchId: last.SwitchIDs[0], Port: f.getExitPort(0)}}

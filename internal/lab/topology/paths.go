@@ -117,8 +117,7 @@ func (m *pathModel) sendPackets(routingFaults []*history.NetworkFault) {
 		}
 	}
 	for index := range packetCount {
-		emission := traffic.Emission{Tuple: m.flow.Tuple}
-		emission.Tuple.SourcePort += uint16(index % m.flow.SourcePortCount)
+		emission := traffic.Emission{Tuple: m.flow.GetConnection(index % m.flow.SourcePortCount)}
 		m.reply = nil
 		lastSwitchID := m.followPacket(m.flow.Switch, m.flow.Port, m.flow.AppendFrame(nil, &emission, 0), false)
 		if len(m.reply) > 0 {

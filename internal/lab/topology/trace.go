@@ -2,6 +2,7 @@ package topology
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -35,6 +36,7 @@ func (p *Plan) buildTraffic(added *Flow) traffic.Flow {
 		Start: added.Arrival - LeadTime, TTL: uint8(config.TTL), DontFragment: *config.DontFragment, Reply: *config.Replies,
 		ThinAfter: config.ThinAfter, IsCounted: !added.Group.Background, Filter: buildFilter(&added.Group.Trace.Filter),
 	}
+	built.MixesProtocols = slices.Contains(added.Group.Trace.Wildcards, scenario.WildcardProtocol) || slices.Contains(added.Group.Trace.Wildcards, scenario.WildcardFlow)
 	if rates := added.Group.RateMix; len(rates) > 0 {
 		built.PacketsPerSecond = drawWeighted(p.random, rates, func(choice scenario.WeightedRate) float64 { return choice.Weight }).PacketsPerSecond
 	}
@@ -87,12 +89,17 @@ func buildRequest(added *Flow) *pb.TraceRequest {
 			widenPrefix(&selector.Source)
 		case scenario.WildcardDestinationAddress:
 			widenPrefix(&selector.Destination)
+		case scenario.WildcardProtocol:
+			selector.Protocol, selector.IsAnyProtocol = 0, true
 		}
 	}
 	request := &pb.TraceRequest{
 		Nic: nicName, Flow: selector.Proto(), PacketCap: uint32(config.PacketCap), MarksPerSecond: config.MarksPerSecond,
 		Window: durationpb.New(config.Window), Deadline: durationpb.New(config.Deadline),
 		Directions: pb.Directions_forward_only, Probe: *config.Probe, WaitForLoss: *config.WaitForLoss,
+	}
+	if slices.Contains(config.Wildcards, scenario.WildcardFlow) {
+		request.Flow = nil
 	}
 	if filter := added.Traffic[0].Filter; filter != (traffic.Filter{}) {
 		request.Filter = &pb.PacketFilter{

@@ -62,6 +62,8 @@ type Flow struct {
 	ThinAfter time.Duration `json:"thin_after,omitzero"`
 	// Each packet takes one of SourcePortCount consecutive source ports from Tuple.SourcePort on; 0 means 1.
 	SourcePortCount int `json:"source_port_count,omitzero"`
+	// MixesProtocols gives every second source port UDP in place of TCP, or TCP in place of UDP.
+	MixesProtocols bool `json:"mixes_protocols,omitzero"`
 
 	Pattern          Pattern `json:"pattern"`
 	PacketsPerSecond float64 `json:"packets_per_second,omitzero"`
@@ -148,4 +150,13 @@ func (f *Flow) validateSizes() error {
 		}
 	}
 	return nil
+}
+
+// GetConnection returns the tuple of the source port with offset.
+func (f *Flow) GetConnection(offset int) flow.Tuple {
+	tuple := f.Tuple
+	if tuple.SourcePort += uint16(offset); f.MixesProtocols && offset%2 == 1 {
+		tuple.Protocol = map[bool]flow.Protocol{true: flow.UDP, false: flow.TCP}[tuple.Protocol == flow.TCP]
+	}
+	return tuple
 }

@@ -58,11 +58,11 @@ func (s *Schedule) Next() (Emission, bool) {
 	}
 	emission := Emission{Time: sendTime, Sequence: s.sequence, Size: s.drawSize(), Tuple: s.flow.Tuple}
 	if s.flow.SourcePortCount > 1 {
-		emission.Tuple.SourcePort += uint16(s.drawUniform(drawSourcePort) * float64(s.flow.SourcePortCount))
+		emission.Tuple = s.flow.GetConnection(int(s.drawUniform(drawSourcePort) * float64(s.flow.SourcePortCount)))
 	}
 	if flags := s.flow.TCPFlags; len(flags) > 0 {
 		emission.TCPFlags = uint8(flags[int(s.key.WithText("flags").WithNumber(uint64(s.sequence)).Uniform()*float64(len(flags)))])
-	} else if s.flow.Tuple.Protocol == flow.TCP {
+	} else if emission.Tuple.Protocol == flow.TCP {
 		emission.TCPFlags = packet.DefaultTCPFlags
 	}
 	s.advance()

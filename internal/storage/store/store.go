@@ -41,17 +41,18 @@ type (
 // Store is safe for concurrent use.
 type Store struct {
 	*kv.DB
-	logger   *slog.Logger
-	replica  replica
-	batcher  batcher
-	combiner combiner
-	relay    atomic.Pointer[relayClient]
-	barrier  barrier
-	tags     tagAllocator
-	switches switchDirectory
-	history  inventoryHistory
-	buckets  bucketCache
-	tenants  tenantIndex
+	logger      *slog.Logger
+	replica     replica
+	batcher     batcher
+	combiner    combiner
+	relay       atomic.Pointer[relayClient]
+	barrier     barrier
+	tags        tagAllocator
+	switches    switchDirectory
+	history     inventoryHistory
+	buckets     bucketCache
+	tenants     tenantIndex
+	nicSwitches switchIndex
 	// updates wait for a write of s, and relayedUpdates for a request to the leader.
 	updates, relayedUpdates updateQueue
 	// honouredPauseID belongs to runInventoryWrites.
@@ -85,6 +86,7 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store
 	s.replica.store, s.replica.progressRequests, s.replica.changed = s, make(chan struct{}, 1), make(chan struct{})
 	s.history.extensionSlot, s.history.extended = make(chan struct{}, 1), make(chan struct{})
 	s.updates.added, s.relayedUpdates.added = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.nicSwitches.slot = make(chan struct{}, 1)
 	s.tenants.mirror, s.tenants.index = newBucketMirror(table.SwitchBucketCount, table.TopologyBucketCount), table.TenantIndex{}
 	s.switches.mirror, s.switches.entries, s.switches.failoverGroups = newBucketMirror(0, table.SwitchBucketCount), map[string]*pb.Switch{}, map[string][]string{}
 	if err := s.loadSwitches(ctx); err != nil && !errors.Is(err, ErrRestoreIncomplete) {

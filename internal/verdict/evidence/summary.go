@@ -85,6 +85,7 @@ func (l *Log) summarizeTable(table *packetTable, evidence *pb.Evidence) *proof.P
 		s.addStepGroups(packetIDs)
 	}
 	s.addReplyCoverage()
+	s.addMarkedFlows()
 	return s.prover
 }
 

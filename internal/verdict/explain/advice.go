@@ -48,7 +48,7 @@ func hasEndedEarly(verdict *pb.Verdict) bool { return fact.IsEarlyEnd(verdict.Ge
 // allowsProbe is false for a flow that a controller refuses with probe.
 func allowsProbe(request *pb.TraceRequest) bool {
 	selector, err := flow.SelectorFromProto(request.GetFlow())
-	return err != nil || selector.Source.IsSingleIP() && selector.Destination.IsSingleIP() && (!selector.Protocol.HasPorts() || selector.DestinationPort != 0)
+	return !hasAnyProtocol(request) && (err != nil || selector.Source.IsSingleIP() && selector.Destination.IsSingleIP() && (!selector.Protocol.HasPorts() || selector.DestinationPort != 0))
 }
 
 // formatProbeOption returns the clause that offers a probe for purpose, or "" if the flow or its first hops allow none.
@@ -67,6 +67,8 @@ func (w wording) suggestForNoTraffic(forward *pb.DirectionResult) advice {
 		return advice{owner: supportTeam, text: "Check the flow's addresses, and rerun the trace."}
 	case FormatFilter(request.GetFilter()) != "":
 		step = "Rerun while such packets are sent, with a longer " + w.names.window + ", or without " + w.names.filter + "."
+	case hasAnyProtocol(request) && !w.trace.GetInbound() && request.GetFlow().GetDestinationPort() == 0:
+		return advice{owner: supportTeam, text: "Rerun the trace while the VM sends traffic. If packets may not reach it, read its drops, or trace them from the client."}
 	case request.GetFlow() != nil && request.GetFlow().SourcePort != nil:
 		brief = "Check the flow's addresses, and rerun the trace with * as the source port while the customer sends this traffic."
 		step = "The source port may belong to a closed connection: rerun with * as the source port" + w.formatProbeOption(forward, "if the flow is idle") +

@@ -13,6 +13,7 @@ const (
 	noLossMessage       = "We found no packet loss in our network during the test. Please check the systems at both ends, and report when it recurs."
 	oneDirectionMessage = "We found no loss on the way to the destination during the test. We have not tested the replies."
 	noRepliesMessage    = "The packets crossed our network, and we saw no replies. If you expect some, please check the destination's service and firewall."
+	anyProtocolMessage  = "We found no loss in a sample of this traffic. Please tell us which connection fails, so that we can test it."
 	probesMessage       = "Our test packets crossed our network without loss. Please send the affected traffic, so that we can test it too."
 	delayMessage        = "We found no packet loss during the test, but a delay in our network, which we are investigating."
 	openQuestionMessage = "The packets that we sampled arrived, but others may not have. We are investigating further."

@@ -129,13 +129,8 @@ func (d *Drops) addSeries(series *pb.DropSeries) DropCause {
 		}
 	}
 	if selector, err := flow.SelectorFromProto(series.GetExampleFlow()); err == nil {
-		// The higher port is usually ephemeral, and no longer in use when the trace runs.
-		if selector.SourcePort >= selector.DestinationPort {
-			selector.SourcePort = 0
-		} else if selector.SourcePort != 0 {
-			selector.DestinationPort = 0
-		}
-		cause.Flow = selector.String()
+		// The client's port is no longer in use when the trace runs.
+		cause.Flow = selector.OmitClientPort().String()
 	}
 	return cause
 }

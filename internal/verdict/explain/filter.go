@@ -44,5 +44,9 @@ func FormatFilter(filter *pb.PacketFilter) string {
 
 // FormatSelection returns the flow of request, followed by its filter if it has one.
 func FormatSelection(request *pb.TraceRequest) string {
-	return FormatFlow(request.GetFlow()) + prefixIfSet(" ", FormatFilter(request.GetFilter()))
+	text := FormatFlow(request.GetFlow())
+	if isWholeNIC(request) {
+		text = "all sent traffic"
+	}
+	return text + prefixIfSet(" ", FormatFilter(request.GetFilter()))
 }

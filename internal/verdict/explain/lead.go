@@ -310,14 +310,20 @@ func (w wording) deriveNoLossLead() *pb.Lead {
 		message = probesMessage
 	case hasMissingCounts(forward) || hasMissingCounts(reply):
 		message = openQuestionMessage
+	case hasAnyProtocol(w.trace.GetRequest()):
+		step, message = advice{owner: supportTeam, text: "Ask which connection fails, and trace that flow. The VM's drop history may show it."}, anyProtocolMessage
 	case hasNoReplies(reply):
 		message = noRepliesMessage
 	case reply.GetOutcome() != pb.Outcome_no_loss:
 		message = oneDirectionMessage
 	}
+	caveats := joinSentences(silence, w.describeUncovered(interruptedIDs))
+	if hasAnyProtocol(w.trace.GetRequest()) && countWords(location)+countWords(caveats) > maxLeadWordCount {
+		location = ""
+	}
 	return &pb.Lead{
 		What:  fitLine(what + ". Loss under " + formatRate(excludedRate) + " could be missed."),
-		Where: fitLine(joinSentences(location, silence, describeUncovered(verdict, interruptedIDs))), Action: formatAction(step), Customer: message,
+		Where: fitLine(joinSentences(location, caveats)), Action: formatAction(step), Customer: message,
 	}
 }
 
@@ -357,9 +363,18 @@ func listInterruptedSwitches(verdict *pb.Verdict) (switchIDs []string) {
 }
 
 // describeUncovered lists the packets of which a verdict without loss says nothing, or returns "".
-func describeUncovered(verdict *pb.Verdict, interruptedIDs []string) string {
+func (w wording) describeUncovered(interruptedIDs []string) string {
+	verdict := w.trace.GetVerdict()
 	forward, reply := findDirection(verdict, pb.Direction_forward), findDirection(verdict, pb.Direction_reply)
 	var items []string
+	if hasAnyProtocol(w.trace.GetRequest()) {
+		if items = append(items, "small flows"); !w.trace.GetInbound() {
+			items = append(items, "unanswered inbound traffic")
+		}
+	}
+	if isWholeNIC(w.trace.GetRequest()) {
+		items = append(items, "unlisted addresses")
+	}
 	switch {
 	case verdict.GetProbe():
 		items = append(items, "real traffic")

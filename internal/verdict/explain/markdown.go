@@ -61,6 +61,9 @@ func FormatMarkdownWith(trace *pb.Trace, names OptionNames) string {
 	for _, notice := range ListNotices(&pb.WatchTraceResponse{Trace: trace}, names) {
 		fmt.Fprintf(&builder, "**Provisional:** %s\n\n", EscapeMarkdown(notice.Text))
 	}
+	if lost := DescribeLostFlows(trace); lost != nil {
+		writeMarkdownLostFlows(&builder, lost)
+	}
 	for _, report := range DescribeUnderlay(trace) {
 		fmt.Fprintf(&builder, "**%s**\n\n%s\n", EscapeMarkdown(report.Title), formatMarkdownFacts(report.Facts))
 	}

@@ -47,6 +47,9 @@ func (w wording) deriveNextStep(names OptionNames) string {
 	steps = append(steps, delaySteps...)
 	if verdict.GetOutcome() == pb.Outcome_no_loss {
 		steps = append(steps, suggestForInterruptions(verdict)...)
+		if hasAnyProtocol(w.trace.GetRequest()) {
+			steps = append(steps, "Trace the flow that fails by itself, or read the VM's drops.")
+		}
 		steps = append(steps, w.suggestForNoLoss(len(delaySteps) > 0).text)
 	}
 	var distinctSteps []string

@@ -70,6 +70,7 @@ func (w wording) summarizeVerdict(omittedPrefix string) string {
 	if verdict.GetOutcome() == pb.Outcome_no_loss && w.trace.GetRequest().GetDirections() == pb.Directions_both_directions && findDirection(verdict, pb.Direction_reply) == nil {
 		sentences = append(sentences, "Replies were not sampled.")
 	}
+	sentences = append(sentences, w.describeAnyProtocolScope())
 	if w.trace.GetIsRedacted() {
 		sentences = append(sentences, "Details that may belong to another tenant are hidden.")
 	}

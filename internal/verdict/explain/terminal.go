@@ -90,6 +90,9 @@ func FormatVerdictText(trace *pb.Trace, style Style) string {
 	builder.WriteString("\n")
 	writeLine(ToneMuted, "Details", FormatHeadline(trace))
 	writeLine(ToneMuted, "Next", FormatNextStep(trace))
+	if lost := DescribeLostFlows(trace); lost != nil {
+		style.writeLostFlows(&builder, lost)
+	}
 	for _, report := range DescribeUnderlay(trace) {
 		builder.WriteString("\n" + report.Title + "\n")
 		style.writeFacts(&builder, "  %-10s", report.Facts)

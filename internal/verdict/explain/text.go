@@ -5,6 +5,7 @@ package explain
 import (
 	"fmt"
 	"math"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,8 +45,16 @@ func isJoinerWithinText(characters []rune, index int) bool {
 
 func isPrintableASCII(character rune) bool { return character >= ' ' && character <= '~' }
 
-// FormatFlow returns message in the form "tcp 10.0.1.5:* -> 10.0.2.9:443".
+// FormatFlow returns message in the form "tcp 10.0.1.5:* -> 10.0.2.9:443". That is "" for nil, and lacks the source and the
+// arrow if message has only a destination.
 func FormatFlow(message *pb.Flow) string {
+	if message == nil {
+		return ""
+	}
+	if address, err := netip.ParseAddr(message.GetDestinationAddress()); err == nil && message.GetSourceAddress() == "" {
+		endpoint := netip.AddrPortFrom(address, uint16(message.GetDestinationPort())).String()
+		return Sanitize(message.GetProtocol() + " " + strings.TrimSuffix(endpoint, ":0"))
+	}
 	selector, err := flow.SelectorFromProto(message)
 	if err != nil {
 		return Sanitize(fmt.Sprintf("%s %s -> %s",

@@ -149,6 +149,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 		if cause.GetDetail() == proof.UnsupportedProbesDetail {
 			return advice{owner: tracerAdministrator, text: "Upgrade the agent of " + hop + ", or rerun without " + names.probe + " while the flow is active."}
 		}
+		if strings.HasPrefix(cause.GetDetail(), `protocol is "any"`) { // An agent of 0.3.0 has no other way to say so.
+			return advice{owner: tracerAdministrator, text: "Upgrade the agent of " + hop + ", or trace a flow with one protocol."}
+		}
 		if w.trace.GetRequest().GetProbe() && result.GetMarkedCount() == 0 {
 			return advice{owner: supportTeam, text: "Rerun without " + names.probe + " while the flow is active, or check that the agent of " + hop + " can send probes."}
 		}

@@ -305,7 +305,9 @@ type TraceRequest struct {
 	Vm string `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
 	// May be empty if the VM has one NIC.
 	Nic string `protobuf:"bytes,2,opt,name=nic,proto3" json:"nic,omitempty"`
-	// The NIC's address is the source of an outbound flow or the destination of an inbound one.
+	// The NIC's address is the source of an outbound flow or the destination of an inbound one. Without flow, the trace is of
+	// all that the NIC sends from its addresses. Without source_address and source_port, it is of the packets from the NIC's own
+	// private destination_address and port, or of those to any other.
 	Flow *Flow `protobuf:"bytes,3,opt,name=flow,proto3" json:"flow,omitempty"`
 	// The most packets that are marked, in both directions together.
 	PacketCap uint32 `protobuf:"varint,4,opt,name=packet_cap,json=packetCap,proto3" json:"packet_cap,omitempty"`

@@ -373,6 +373,8 @@ type Evidence struct {
 	MarginPauses []*MarginPause `protobuf:"bytes,220,rep,name=margin_pauses,json=marginPauses,proto3" json:"margin_pauses,omitempty"`
 	// Set only if every marked packet was delivered, for hops and links whose counts miss packets.
 	UnmarkedLosses []*UnmarkedLoss `protobuf:"bytes,250,rep,name=unmarked_losses,json=unmarkedLosses,proto3" json:"unmarked_losses,omitempty"`
+	// For a wildcard: its flows that have most packets without a delivery, at most 20.
+	MarkedFlows []*MarkedFlow `protobuf:"bytes,370,rep,name=marked_flows,json=markedFlows,proto3" json:"marked_flows,omitempty"`
 	// Only for the links on which packets vanished.
 	LinkHeaders   []*LinkHeaders `protobuf:"bytes,350,rep,name=link_headers,json=linkHeaders,proto3" json:"link_headers,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -668,9 +670,71 @@ func (x *Evidence) GetUnmarkedLosses() []*UnmarkedLoss {
 	return nil
 }
 
+func (x *Evidence) GetMarkedFlows() []*MarkedFlow {
+	if x != nil {
+		return x.MarkedFlows
+	}
+	return nil
+}
+
 func (x *Evidence) GetLinkHeaders() []*LinkHeaders {
 	if x != nil {
 		return x.LinkHeaders
+	}
+	return nil
+}
+
+// MarkedFlow is a part of a wildcard, with the packets that were marked in it.
+type MarkedFlow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As at the first hop of the forward direction. It has any client port, unless that would give the wildcard itself.
+	Flow *Flow `protobuf:"bytes,1,opt,name=flow,proto3" json:"flow,omitempty"`
+	// The packets and their replies, as in Trail.packet_ids.
+	PacketIds     []byte `protobuf:"bytes,2,opt,name=packet_ids,json=packetIds,proto3" json:"packet_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkedFlow) Reset() {
+	*x = MarkedFlow{}
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkedFlow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkedFlow) ProtoMessage() {}
+
+func (x *MarkedFlow) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkedFlow.ProtoReflect.Descriptor instead.
+func (*MarkedFlow) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MarkedFlow) GetFlow() *Flow {
+	if x != nil {
+		return x.Flow
+	}
+	return nil
+}
+
+func (x *MarkedFlow) GetPacketIds() []byte {
+	if x != nil {
+		return x.PacketIds
 	}
 	return nil
 }
@@ -694,7 +758,7 @@ type UnmarkedLoss struct {
 
 func (x *UnmarkedLoss) Reset() {
 	*x = UnmarkedLoss{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +770,7 @@ func (x *UnmarkedLoss) String() string {
 func (*UnmarkedLoss) ProtoMessage() {}
 
 func (x *UnmarkedLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +783,7 @@ func (x *UnmarkedLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnmarkedLoss.ProtoReflect.Descriptor instead.
 func (*UnmarkedLoss) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *UnmarkedLoss) GetBalanceIndex() uint32 {
@@ -769,7 +833,7 @@ type FingerprintMatch struct {
 
 func (x *FingerprintMatch) Reset() {
 	*x = FingerprintMatch{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +845,7 @@ func (x *FingerprintMatch) String() string {
 func (*FingerprintMatch) ProtoMessage() {}
 
 func (x *FingerprintMatch) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +858,7 @@ func (x *FingerprintMatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FingerprintMatch.ProtoReflect.Descriptor instead.
 func (*FingerprintMatch) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FingerprintMatch) GetSwitchId() string {
@@ -829,7 +893,7 @@ type MarginPause struct {
 
 func (x *MarginPause) Reset() {
 	*x = MarginPause{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +905,7 @@ func (x *MarginPause) String() string {
 func (*MarginPause) ProtoMessage() {}
 
 func (x *MarginPause) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +918,7 @@ func (x *MarginPause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarginPause.ProtoReflect.Descriptor instead.
 func (*MarginPause) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MarginPause) GetOriginIndex() uint32 {
@@ -886,7 +950,7 @@ type WildcardCoverage struct {
 
 func (x *WildcardCoverage) Reset() {
 	*x = WildcardCoverage{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +962,7 @@ func (x *WildcardCoverage) String() string {
 func (*WildcardCoverage) ProtoMessage() {}
 
 func (x *WildcardCoverage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +975,7 @@ func (x *WildcardCoverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WildcardCoverage.ProtoReflect.Descriptor instead.
 func (*WildcardCoverage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WildcardCoverage) GetDirection() Direction {
@@ -950,7 +1014,7 @@ type Destination struct {
 
 func (x *Destination) Reset() {
 	*x = Destination{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1026,7 @@ func (x *Destination) String() string {
 func (*Destination) ProtoMessage() {}
 
 func (x *Destination) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1039,7 @@ func (x *Destination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destination.ProtoReflect.Descriptor instead.
 func (*Destination) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Destination) GetDirection() Direction {
@@ -1032,7 +1096,7 @@ type ReplyCoverage struct {
 
 func (x *ReplyCoverage) Reset() {
 	*x = ReplyCoverage{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1108,7 @@ func (x *ReplyCoverage) String() string {
 func (*ReplyCoverage) ProtoMessage() {}
 
 func (x *ReplyCoverage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1121,7 @@ func (x *ReplyCoverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyCoverage.ProtoReflect.Descriptor instead.
 func (*ReplyCoverage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplyCoverage) GetWatchedDeliveryCounts() []uint32 {
@@ -1161,7 +1225,7 @@ type CountBalance struct {
 
 func (x *CountBalance) Reset() {
 	*x = CountBalance{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1237,7 @@ func (x *CountBalance) String() string {
 func (*CountBalance) ProtoMessage() {}
 
 func (x *CountBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1250,7 @@ func (x *CountBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountBalance.ProtoReflect.Descriptor instead.
 func (*CountBalance) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CountBalance) GetDirection() Direction {
@@ -1324,7 +1388,7 @@ type MarkPeriod struct {
 
 func (x *MarkPeriod) Reset() {
 	*x = MarkPeriod{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1400,7 @@ func (x *MarkPeriod) String() string {
 func (*MarkPeriod) ProtoMessage() {}
 
 func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1413,7 @@ func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkPeriod.ProtoReflect.Descriptor instead.
 func (*MarkPeriod) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MarkPeriod) GetDirection() Direction {
@@ -1412,7 +1476,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1488,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1501,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Origin) GetDirection() Direction {
@@ -1529,7 +1593,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1605,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1618,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Grant) GetOriginIndex() uint32 {
@@ -1621,7 +1685,7 @@ type HopEvidence struct {
 
 func (x *HopEvidence) Reset() {
 	*x = HopEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1697,7 @@ func (x *HopEvidence) String() string {
 func (*HopEvidence) ProtoMessage() {}
 
 func (x *HopEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1710,7 @@ func (x *HopEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEvidence.ProtoReflect.Descriptor instead.
 func (*HopEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HopEvidence) GetSwitchId() string {
@@ -1772,7 +1836,7 @@ type EpochEvidence struct {
 
 func (x *EpochEvidence) Reset() {
 	*x = EpochEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1848,7 @@ func (x *EpochEvidence) String() string {
 func (*EpochEvidence) ProtoMessage() {}
 
 func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1861,7 @@ func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEvidence.ProtoReflect.Descriptor instead.
 func (*EpochEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EpochEvidence) GetSwitchId() string {
@@ -1942,7 +2006,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2018,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2031,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClockSample) GetRequestTime() int64 {
@@ -2011,7 +2075,7 @@ type Trail struct {
 
 func (x *Trail) Reset() {
 	*x = Trail{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2087,7 @@ func (x *Trail) String() string {
 func (*Trail) ProtoMessage() {}
 
 func (x *Trail) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2100,7 @@ func (x *Trail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trail.ProtoReflect.Descriptor instead.
 func (*Trail) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Trail) GetPacketIds() []byte {
@@ -2099,7 +2163,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2175,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2188,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Step) GetEpochIndex() uint32 {
@@ -2285,7 +2349,7 @@ type SlowLink struct {
 
 func (x *SlowLink) Reset() {
 	*x = SlowLink{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2361,7 @@ func (x *SlowLink) String() string {
 func (*SlowLink) ProtoMessage() {}
 
 func (x *SlowLink) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2374,7 @@ func (x *SlowLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowLink.ProtoReflect.Descriptor instead.
 func (*SlowLink) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SlowLink) GetFromSwitchId() string {
@@ -2338,7 +2402,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\x1a\x1ahoptrace/v1/underlay.proto\"\x82\x0e\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\x1a\x1ahoptrace/v1/underlay.proto\"\xbf\x0e\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x1d\n" +
@@ -2381,8 +2445,14 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x0ewaits_for_loss\x18d \x01(\bR\fwaitsForLoss\x12L\n" +
 	"\x12wildcard_coverages\x18e \x03(\v2\x1d.hoptrace.v1.WildcardCoverageR\x11wildcardCoverages\x12>\n" +
 	"\rmargin_pauses\x18\xdc\x01 \x03(\v2\x18.hoptrace.v1.MarginPauseR\fmarginPauses\x12C\n" +
-	"\x0funmarked_losses\x18\xfa\x01 \x03(\v2\x19.hoptrace.v1.UnmarkedLossR\x0eunmarkedLosses\x12<\n" +
-	"\flink_headers\x18\xde\x02 \x03(\v2\x18.hoptrace.v1.LinkHeadersR\vlinkHeadersJ\x04\b\x15\x10\x16\"\xe9\x01\n" +
+	"\x0funmarked_losses\x18\xfa\x01 \x03(\v2\x19.hoptrace.v1.UnmarkedLossR\x0eunmarkedLosses\x12;\n" +
+	"\fmarked_flows\x18\xf2\x02 \x03(\v2\x17.hoptrace.v1.MarkedFlowR\vmarkedFlows\x12<\n" +
+	"\flink_headers\x18\xde\x02 \x03(\v2\x18.hoptrace.v1.LinkHeadersR\vlinkHeadersJ\x04\b\x15\x10\x16\"R\n" +
+	"\n" +
+	"MarkedFlow\x12%\n" +
+	"\x04flow\x18\x01 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\x12\x1d\n" +
+	"\n" +
+	"packet_ids\x18\x02 \x01(\fR\tpacketIds\"\xe9\x01\n" +
 	"\fUnmarkedLoss\x12#\n" +
 	"\rbalance_index\x18\x01 \x01(\rR\fbalanceIndex\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\x121\n" +
@@ -2607,90 +2677,93 @@ func file_hoptrace_v1_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_hoptrace_v1_evidence_proto_goTypes = []any{
 	(CountScope)(0),          // 0: hoptrace.v1.CountScope
 	(MarkCheck)(0),           // 1: hoptrace.v1.MarkCheck
 	(EndCause)(0),            // 2: hoptrace.v1.EndCause
 	(Direction)(0),           // 3: hoptrace.v1.Direction
 	(*Evidence)(nil),         // 4: hoptrace.v1.Evidence
-	(*UnmarkedLoss)(nil),     // 5: hoptrace.v1.UnmarkedLoss
-	(*FingerprintMatch)(nil), // 6: hoptrace.v1.FingerprintMatch
-	(*MarginPause)(nil),      // 7: hoptrace.v1.MarginPause
-	(*WildcardCoverage)(nil), // 8: hoptrace.v1.WildcardCoverage
-	(*Destination)(nil),      // 9: hoptrace.v1.Destination
-	(*ReplyCoverage)(nil),    // 10: hoptrace.v1.ReplyCoverage
-	(*CountBalance)(nil),     // 11: hoptrace.v1.CountBalance
-	(*MarkPeriod)(nil),       // 12: hoptrace.v1.MarkPeriod
-	(*Origin)(nil),           // 13: hoptrace.v1.Origin
-	(*Grant)(nil),            // 14: hoptrace.v1.Grant
-	(*HopEvidence)(nil),      // 15: hoptrace.v1.HopEvidence
-	(*EpochEvidence)(nil),    // 16: hoptrace.v1.EpochEvidence
-	(*ClockSample)(nil),      // 17: hoptrace.v1.ClockSample
-	(*Trail)(nil),            // 18: hoptrace.v1.Trail
-	(*Step)(nil),             // 19: hoptrace.v1.Step
-	(*SlowLink)(nil),         // 20: hoptrace.v1.SlowLink
-	(*Event)(nil),            // 21: hoptrace.v1.Event
-	(*NetworkFlow)(nil),      // 22: hoptrace.v1.NetworkFlow
-	(*Interval)(nil),         // 23: hoptrace.v1.Interval
-	(*LinkHeaders)(nil),      // 24: hoptrace.v1.LinkHeaders
-	(*Drop)(nil),             // 25: hoptrace.v1.Drop
-	(*Range)(nil),            // 26: hoptrace.v1.Range
-	(*Flow)(nil),             // 27: hoptrace.v1.Flow
-	(*PacketFilter)(nil),     // 28: hoptrace.v1.PacketFilter
-	(ArmState)(0),            // 29: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),    // 30: hoptrace.v1.SamplerStatus
-	(*Watermark)(nil),        // 31: hoptrace.v1.Watermark
-	(*Gap)(nil),              // 32: hoptrace.v1.Gap
-	(*CounterReading)(nil),   // 33: hoptrace.v1.CounterReading
+	(*MarkedFlow)(nil),       // 5: hoptrace.v1.MarkedFlow
+	(*UnmarkedLoss)(nil),     // 6: hoptrace.v1.UnmarkedLoss
+	(*FingerprintMatch)(nil), // 7: hoptrace.v1.FingerprintMatch
+	(*MarginPause)(nil),      // 8: hoptrace.v1.MarginPause
+	(*WildcardCoverage)(nil), // 9: hoptrace.v1.WildcardCoverage
+	(*Destination)(nil),      // 10: hoptrace.v1.Destination
+	(*ReplyCoverage)(nil),    // 11: hoptrace.v1.ReplyCoverage
+	(*CountBalance)(nil),     // 12: hoptrace.v1.CountBalance
+	(*MarkPeriod)(nil),       // 13: hoptrace.v1.MarkPeriod
+	(*Origin)(nil),           // 14: hoptrace.v1.Origin
+	(*Grant)(nil),            // 15: hoptrace.v1.Grant
+	(*HopEvidence)(nil),      // 16: hoptrace.v1.HopEvidence
+	(*EpochEvidence)(nil),    // 17: hoptrace.v1.EpochEvidence
+	(*ClockSample)(nil),      // 18: hoptrace.v1.ClockSample
+	(*Trail)(nil),            // 19: hoptrace.v1.Trail
+	(*Step)(nil),             // 20: hoptrace.v1.Step
+	(*SlowLink)(nil),         // 21: hoptrace.v1.SlowLink
+	(*Event)(nil),            // 22: hoptrace.v1.Event
+	(*NetworkFlow)(nil),      // 23: hoptrace.v1.NetworkFlow
+	(*Interval)(nil),         // 24: hoptrace.v1.Interval
+	(*LinkHeaders)(nil),      // 25: hoptrace.v1.LinkHeaders
+	(*Flow)(nil),             // 26: hoptrace.v1.Flow
+	(*Drop)(nil),             // 27: hoptrace.v1.Drop
+	(*Range)(nil),            // 28: hoptrace.v1.Range
+	(*PacketFilter)(nil),     // 29: hoptrace.v1.PacketFilter
+	(ArmState)(0),            // 30: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),    // 31: hoptrace.v1.SamplerStatus
+	(*Watermark)(nil),        // 32: hoptrace.v1.Watermark
+	(*Gap)(nil),              // 33: hoptrace.v1.Gap
+	(*CounterReading)(nil),   // 34: hoptrace.v1.CounterReading
 }
 var file_hoptrace_v1_evidence_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.Evidence.end_cause:type_name -> hoptrace.v1.EndCause
-	13, // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
-	14, // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
-	15, // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
-	16, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
-	21, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
-	22, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
-	18, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
-	20, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
-	23, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
-	11, // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
-	12, // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
-	10, // 12: hoptrace.v1.Evidence.reply_coverage:type_name -> hoptrace.v1.ReplyCoverage
-	9,  // 13: hoptrace.v1.Evidence.destinations:type_name -> hoptrace.v1.Destination
-	8,  // 14: hoptrace.v1.Evidence.wildcard_coverages:type_name -> hoptrace.v1.WildcardCoverage
-	7,  // 15: hoptrace.v1.Evidence.margin_pauses:type_name -> hoptrace.v1.MarginPause
-	5,  // 16: hoptrace.v1.Evidence.unmarked_losses:type_name -> hoptrace.v1.UnmarkedLoss
-	24, // 17: hoptrace.v1.Evidence.link_headers:type_name -> hoptrace.v1.LinkHeaders
-	23, // 18: hoptrace.v1.UnmarkedLoss.interval:type_name -> hoptrace.v1.Interval
-	25, // 19: hoptrace.v1.UnmarkedLoss.drop:type_name -> hoptrace.v1.Drop
-	6,  // 20: hoptrace.v1.UnmarkedLoss.matches:type_name -> hoptrace.v1.FingerprintMatch
-	3,  // 21: hoptrace.v1.WildcardCoverage.direction:type_name -> hoptrace.v1.Direction
-	3,  // 22: hoptrace.v1.Destination.direction:type_name -> hoptrace.v1.Direction
-	3,  // 23: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
-	0,  // 24: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
-	3,  // 25: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
-	23, // 26: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
-	26, // 27: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
-	3,  // 28: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
-	27, // 29: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
-	28, // 30: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
-	26, // 31: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
-	29, // 32: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
-	30, // 33: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
-	17, // 34: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
-	31, // 35: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
-	32, // 36: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
-	26, // 37: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
-	33, // 38: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
-	19, // 39: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
-	1,  // 40: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	14, // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
+	15, // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
+	16, // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
+	17, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
+	22, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
+	23, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
+	19, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
+	21, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
+	24, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
+	12, // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
+	13, // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
+	11, // 12: hoptrace.v1.Evidence.reply_coverage:type_name -> hoptrace.v1.ReplyCoverage
+	10, // 13: hoptrace.v1.Evidence.destinations:type_name -> hoptrace.v1.Destination
+	9,  // 14: hoptrace.v1.Evidence.wildcard_coverages:type_name -> hoptrace.v1.WildcardCoverage
+	8,  // 15: hoptrace.v1.Evidence.margin_pauses:type_name -> hoptrace.v1.MarginPause
+	6,  // 16: hoptrace.v1.Evidence.unmarked_losses:type_name -> hoptrace.v1.UnmarkedLoss
+	5,  // 17: hoptrace.v1.Evidence.marked_flows:type_name -> hoptrace.v1.MarkedFlow
+	25, // 18: hoptrace.v1.Evidence.link_headers:type_name -> hoptrace.v1.LinkHeaders
+	26, // 19: hoptrace.v1.MarkedFlow.flow:type_name -> hoptrace.v1.Flow
+	24, // 20: hoptrace.v1.UnmarkedLoss.interval:type_name -> hoptrace.v1.Interval
+	27, // 21: hoptrace.v1.UnmarkedLoss.drop:type_name -> hoptrace.v1.Drop
+	7,  // 22: hoptrace.v1.UnmarkedLoss.matches:type_name -> hoptrace.v1.FingerprintMatch
+	3,  // 23: hoptrace.v1.WildcardCoverage.direction:type_name -> hoptrace.v1.Direction
+	3,  // 24: hoptrace.v1.Destination.direction:type_name -> hoptrace.v1.Direction
+	3,  // 25: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
+	0,  // 26: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
+	3,  // 27: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
+	24, // 28: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
+	28, // 29: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
+	3,  // 30: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
+	26, // 31: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
+	29, // 32: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
+	28, // 33: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
+	30, // 34: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
+	31, // 35: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
+	18, // 36: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
+	32, // 37: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
+	33, // 38: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
+	28, // 39: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
+	34, // 40: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
+	20, // 41: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
+	1,  // 42: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_evidence_proto_init() }
@@ -2700,15 +2773,15 @@ func file_hoptrace_v1_evidence_proto_init() {
 	}
 	file_hoptrace_v1_record_proto_init()
 	file_hoptrace_v1_underlay_proto_init()
-	file_hoptrace_v1_evidence_proto_msgTypes[11].OneofWrappers = []any{}
 	file_hoptrace_v1_evidence_proto_msgTypes[12].OneofWrappers = []any{}
+	file_hoptrace_v1_evidence_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_evidence_proto_rawDesc), len(file_hoptrace_v1_evidence_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -871,6 +871,157 @@ func (x *GetVMResponse) GetTenantsByNetworkId() map[string]string {
 	return nil
 }
 
+type ListSwitchTenantsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SwitchId      string                 `protobuf:"bytes,1,opt,name=switch_id,json=switchId,proto3" json:"switch_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSwitchTenantsRequest) Reset() {
+	*x = ListSwitchTenantsRequest{}
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSwitchTenantsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSwitchTenantsRequest) ProtoMessage() {}
+
+func (x *ListSwitchTenantsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSwitchTenantsRequest.ProtoReflect.Descriptor instead.
+func (*ListSwitchTenantsRequest) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_inventory_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListSwitchTenantsRequest) GetSwitchId() string {
+	if x != nil {
+		return x.SwitchId
+	}
+	return ""
+}
+
+type ListSwitchTenantsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ordered by name. The empty name has the NICs whose network has left the inventory.
+	Tenants       []*SwitchTenant `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSwitchTenantsResponse) Reset() {
+	*x = ListSwitchTenantsResponse{}
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSwitchTenantsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSwitchTenantsResponse) ProtoMessage() {}
+
+func (x *ListSwitchTenantsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSwitchTenantsResponse.ProtoReflect.Descriptor instead.
+func (*ListSwitchTenantsResponse) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_inventory_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListSwitchTenantsResponse) GetTenants() []*SwitchTenant {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+type SwitchTenant struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The NICs that are attached to the switch or have it in their gateway_ids, ordered by vm and name.
+	Nics []*NIC `protobuf:"bytes,2,rep,name=nics,proto3" json:"nics,omitempty"`
+	// The networks that have the switch in router_ids or gateway_ids, in order.
+	RoutedNetworkIds []string `protobuf:"bytes,3,rep,name=routed_network_ids,json=routedNetworkIds,proto3" json:"routed_network_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SwitchTenant) Reset() {
+	*x = SwitchTenant{}
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwitchTenant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwitchTenant) ProtoMessage() {}
+
+func (x *SwitchTenant) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_inventory_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwitchTenant.ProtoReflect.Descriptor instead.
+func (*SwitchTenant) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_inventory_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SwitchTenant) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *SwitchTenant) GetNics() []*NIC {
+	if x != nil {
+		return x.Nics
+	}
+	return nil
+}
+
+func (x *SwitchTenant) GetRoutedNetworkIds() []string {
+	if x != nil {
+		return x.RoutedNetworkIds
+	}
+	return nil
+}
+
 var File_hoptrace_v1_inventory_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_inventory_proto_rawDesc = "" +
@@ -942,12 +1093,21 @@ const file_hoptrace_v1_inventory_proto_rawDesc = "" +
 	"\x15tenants_by_network_id\x18\x03 \x03(\v22.hoptrace.v1.GetVMResponse.TenantsByNetworkIdEntryR\x12tenantsByNetworkId\x1aE\n" +
 	"\x17TenantsByNetworkIdEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xf0\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"7\n" +
+	"\x18ListSwitchTenantsRequest\x12\x1b\n" +
+	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\"P\n" +
+	"\x19ListSwitchTenantsResponse\x123\n" +
+	"\atenants\x18\x01 \x03(\v2\x19.hoptrace.v1.SwitchTenantR\atenants\"z\n" +
+	"\fSwitchTenant\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12$\n" +
+	"\x04nics\x18\x02 \x03(\v2\x10.hoptrace.v1.NICR\x04nics\x12,\n" +
+	"\x12routed_network_ids\x18\x03 \x03(\tR\x10routedNetworkIds2\xd4\x03\n" +
 	"\x10InventoryService\x12^\n" +
 	"\x0fImportInventory\x12#.hoptrace.v1.ImportInventoryRequest\x1a$.hoptrace.v1.ImportInventoryResponse(\x01\x12\\\n" +
 	"\x0fUpdateInventory\x12#.hoptrace.v1.UpdateInventoryRequest\x1a$.hoptrace.v1.UpdateInventoryResponse\x12^\n" +
 	"\x0fExportInventory\x12#.hoptrace.v1.ExportInventoryRequest\x1a$.hoptrace.v1.ExportInventoryResponse0\x01\x12>\n" +
-	"\x05GetVM\x12\x19.hoptrace.v1.GetVMRequest\x1a\x1a.hoptrace.v1.GetVMResponseB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"\x05GetVM\x12\x19.hoptrace.v1.GetVMRequest\x1a\x1a.hoptrace.v1.GetVMResponse\x12b\n" +
+	"\x11ListSwitchTenants\x12%.hoptrace.v1.ListSwitchTenantsRequest\x1a&.hoptrace.v1.ListSwitchTenantsResponseB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_inventory_proto_rawDescOnce sync.Once
@@ -961,22 +1121,25 @@ func file_hoptrace_v1_inventory_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_inventory_proto_rawDescData
 }
 
-var file_hoptrace_v1_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_hoptrace_v1_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_hoptrace_v1_inventory_proto_goTypes = []any{
-	(*Switch)(nil),                  // 0: hoptrace.v1.Switch
-	(*Network)(nil),                 // 1: hoptrace.v1.Network
-	(*NIC)(nil),                     // 2: hoptrace.v1.NIC
-	(*InventoryEntries)(nil),        // 3: hoptrace.v1.InventoryEntries
-	(*ImportInventoryRequest)(nil),  // 4: hoptrace.v1.ImportInventoryRequest
-	(*ImportInventoryResponse)(nil), // 5: hoptrace.v1.ImportInventoryResponse
-	(*InventoryChange)(nil),         // 6: hoptrace.v1.InventoryChange
-	(*ExportInventoryRequest)(nil),  // 7: hoptrace.v1.ExportInventoryRequest
-	(*ExportInventoryResponse)(nil), // 8: hoptrace.v1.ExportInventoryResponse
-	(*UpdateInventoryRequest)(nil),  // 9: hoptrace.v1.UpdateInventoryRequest
-	(*UpdateInventoryResponse)(nil), // 10: hoptrace.v1.UpdateInventoryResponse
-	(*GetVMRequest)(nil),            // 11: hoptrace.v1.GetVMRequest
-	(*GetVMResponse)(nil),           // 12: hoptrace.v1.GetVMResponse
-	nil,                             // 13: hoptrace.v1.GetVMResponse.TenantsByNetworkIdEntry
+	(*Switch)(nil),                    // 0: hoptrace.v1.Switch
+	(*Network)(nil),                   // 1: hoptrace.v1.Network
+	(*NIC)(nil),                       // 2: hoptrace.v1.NIC
+	(*InventoryEntries)(nil),          // 3: hoptrace.v1.InventoryEntries
+	(*ImportInventoryRequest)(nil),    // 4: hoptrace.v1.ImportInventoryRequest
+	(*ImportInventoryResponse)(nil),   // 5: hoptrace.v1.ImportInventoryResponse
+	(*InventoryChange)(nil),           // 6: hoptrace.v1.InventoryChange
+	(*ExportInventoryRequest)(nil),    // 7: hoptrace.v1.ExportInventoryRequest
+	(*ExportInventoryResponse)(nil),   // 8: hoptrace.v1.ExportInventoryResponse
+	(*UpdateInventoryRequest)(nil),    // 9: hoptrace.v1.UpdateInventoryRequest
+	(*UpdateInventoryResponse)(nil),   // 10: hoptrace.v1.UpdateInventoryResponse
+	(*GetVMRequest)(nil),              // 11: hoptrace.v1.GetVMRequest
+	(*GetVMResponse)(nil),             // 12: hoptrace.v1.GetVMResponse
+	(*ListSwitchTenantsRequest)(nil),  // 13: hoptrace.v1.ListSwitchTenantsRequest
+	(*ListSwitchTenantsResponse)(nil), // 14: hoptrace.v1.ListSwitchTenantsResponse
+	(*SwitchTenant)(nil),              // 15: hoptrace.v1.SwitchTenant
+	nil,                               // 16: hoptrace.v1.GetVMResponse.TenantsByNetworkIdEntry
 }
 var file_hoptrace_v1_inventory_proto_depIdxs = []int32{
 	0,  // 0: hoptrace.v1.InventoryEntries.switches:type_name -> hoptrace.v1.Switch
@@ -992,20 +1155,24 @@ var file_hoptrace_v1_inventory_proto_depIdxs = []int32{
 	3,  // 10: hoptrace.v1.UpdateInventoryRequest.remove:type_name -> hoptrace.v1.InventoryEntries
 	2,  // 11: hoptrace.v1.UpdateInventoryRequest.expected_nics:type_name -> hoptrace.v1.NIC
 	2,  // 12: hoptrace.v1.GetVMResponse.nics:type_name -> hoptrace.v1.NIC
-	13, // 13: hoptrace.v1.GetVMResponse.tenants_by_network_id:type_name -> hoptrace.v1.GetVMResponse.TenantsByNetworkIdEntry
-	4,  // 14: hoptrace.v1.InventoryService.ImportInventory:input_type -> hoptrace.v1.ImportInventoryRequest
-	9,  // 15: hoptrace.v1.InventoryService.UpdateInventory:input_type -> hoptrace.v1.UpdateInventoryRequest
-	7,  // 16: hoptrace.v1.InventoryService.ExportInventory:input_type -> hoptrace.v1.ExportInventoryRequest
-	11, // 17: hoptrace.v1.InventoryService.GetVM:input_type -> hoptrace.v1.GetVMRequest
-	5,  // 18: hoptrace.v1.InventoryService.ImportInventory:output_type -> hoptrace.v1.ImportInventoryResponse
-	10, // 19: hoptrace.v1.InventoryService.UpdateInventory:output_type -> hoptrace.v1.UpdateInventoryResponse
-	8,  // 20: hoptrace.v1.InventoryService.ExportInventory:output_type -> hoptrace.v1.ExportInventoryResponse
-	12, // 21: hoptrace.v1.InventoryService.GetVM:output_type -> hoptrace.v1.GetVMResponse
-	18, // [18:22] is the sub-list for method output_type
-	14, // [14:18] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 13: hoptrace.v1.GetVMResponse.tenants_by_network_id:type_name -> hoptrace.v1.GetVMResponse.TenantsByNetworkIdEntry
+	15, // 14: hoptrace.v1.ListSwitchTenantsResponse.tenants:type_name -> hoptrace.v1.SwitchTenant
+	2,  // 15: hoptrace.v1.SwitchTenant.nics:type_name -> hoptrace.v1.NIC
+	4,  // 16: hoptrace.v1.InventoryService.ImportInventory:input_type -> hoptrace.v1.ImportInventoryRequest
+	9,  // 17: hoptrace.v1.InventoryService.UpdateInventory:input_type -> hoptrace.v1.UpdateInventoryRequest
+	7,  // 18: hoptrace.v1.InventoryService.ExportInventory:input_type -> hoptrace.v1.ExportInventoryRequest
+	11, // 19: hoptrace.v1.InventoryService.GetVM:input_type -> hoptrace.v1.GetVMRequest
+	13, // 20: hoptrace.v1.InventoryService.ListSwitchTenants:input_type -> hoptrace.v1.ListSwitchTenantsRequest
+	5,  // 21: hoptrace.v1.InventoryService.ImportInventory:output_type -> hoptrace.v1.ImportInventoryResponse
+	10, // 22: hoptrace.v1.InventoryService.UpdateInventory:output_type -> hoptrace.v1.UpdateInventoryResponse
+	8,  // 23: hoptrace.v1.InventoryService.ExportInventory:output_type -> hoptrace.v1.ExportInventoryResponse
+	12, // 24: hoptrace.v1.InventoryService.GetVM:output_type -> hoptrace.v1.GetVMResponse
+	14, // 25: hoptrace.v1.InventoryService.ListSwitchTenants:output_type -> hoptrace.v1.ListSwitchTenantsResponse
+	21, // [21:26] is the sub-list for method output_type
+	16, // [16:21] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_inventory_proto_init() }
@@ -1020,7 +1187,7 @@ func file_hoptrace_v1_inventory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_inventory_proto_rawDesc), len(file_hoptrace_v1_inventory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

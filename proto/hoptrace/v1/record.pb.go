@@ -468,7 +468,8 @@ func (SamplerState) EnumDescriptor() ([]byte, []int) {
 // Flow is a five-tuple. In a selector an address may be a prefix, and an absent port matches any port.
 type Flow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Lower-case name ("tcp", "udp", "icmp", "icmpv6", "sctp") or a decimal protocol number.
+	// Lower-case name ("tcp", "udp", "icmp", "icmpv6", "sctp") or a decimal protocol number. A selector may have "any".
+	// With a destination prefix of length 0, that leaves out multicast, broadcast and IPv6 link-local destinations.
 	Protocol           string  `protobuf:"bytes,1,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	SourceAddress      string  `protobuf:"bytes,2,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
 	SourcePort         *uint32 `protobuf:"varint,3,opt,name=source_port,json=sourcePort,proto3,oneof" json:"source_port,omitempty"`

@@ -568,8 +568,10 @@ type DirectionResult struct {
 	// Some marked packets were lost and others delivered, and the flow counts are not complete. The share of lost marks is no
 	// estimate of the flow's loss rate: the rate limit passes over packets when they crowd, which is when a queue overflows.
 	IsLossRateUnknown bool `protobuf:"varint,101,opt,name=is_loss_rate_unknown,json=isLossRateUnknown,proto3" json:"is_loss_rate_unknown,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For a wildcard: up to 20 of its flows that are proven to have lost marked packets, most first.
+	LostFlows     []*LostFlow `protobuf:"bytes,370,rep,name=lost_flows,json=lostFlows,proto3" json:"lost_flows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectionResult) Reset() {
@@ -819,6 +821,83 @@ func (x *DirectionResult) GetIsLossRateUnknown() bool {
 	return false
 }
 
+func (x *DirectionResult) GetLostFlows() []*LostFlow {
+	if x != nil {
+		return x.LostFlows
+	}
+	return nil
+}
+
+type LostFlow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The flow of a request that traces it with the same vm and nic. That is the forward flow in both directions.
+	Flow        *Flow  `protobuf:"bytes,1,opt,name=flow,proto3" json:"flow,omitempty"`
+	MarkedCount uint32 `protobuf:"varint,2,opt,name=marked_count,json=markedCount,proto3" json:"marked_count,omitempty"`
+	LostCount   uint32 `protobuf:"varint,3,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
+	// The index in loss_sites of the site that took most of them.
+	SiteIndex     uint32 `protobuf:"varint,4,opt,name=site_index,json=siteIndex,proto3" json:"site_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostFlow) Reset() {
+	*x = LostFlow{}
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostFlow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostFlow) ProtoMessage() {}
+
+func (x *LostFlow) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostFlow.ProtoReflect.Descriptor instead.
+func (*LostFlow) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LostFlow) GetFlow() *Flow {
+	if x != nil {
+		return x.Flow
+	}
+	return nil
+}
+
+func (x *LostFlow) GetMarkedCount() uint32 {
+	if x != nil {
+		return x.MarkedCount
+	}
+	return 0
+}
+
+func (x *LostFlow) GetLostCount() uint32 {
+	if x != nil {
+		return x.LostCount
+	}
+	return 0
+}
+
+func (x *LostFlow) GetSiteIndex() uint32 {
+	if x != nil {
+		return x.SiteIndex
+	}
+	return 0
+}
+
 type Period struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         *durationpb.Duration   `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -829,7 +908,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +920,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +933,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Period) GetStart() *durationpb.Duration {
@@ -884,7 +963,7 @@ type Interruption struct {
 
 func (x *Interruption) Reset() {
 	*x = Interruption{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +975,7 @@ func (x *Interruption) String() string {
 func (*Interruption) ProtoMessage() {}
 
 func (x *Interruption) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +988,7 @@ func (x *Interruption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interruption.ProtoReflect.Descriptor instead.
 func (*Interruption) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Interruption) GetReason() InconclusiveReason {
@@ -948,7 +1027,7 @@ type TimelinePeriod struct {
 
 func (x *TimelinePeriod) Reset() {
 	*x = TimelinePeriod{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1039,7 @@ func (x *TimelinePeriod) String() string {
 func (*TimelinePeriod) ProtoMessage() {}
 
 func (x *TimelinePeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1052,7 @@ func (x *TimelinePeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelinePeriod.ProtoReflect.Descriptor instead.
 func (*TimelinePeriod) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TimelinePeriod) GetPeriod() *Period {
@@ -1027,7 +1106,7 @@ type FlowCounts struct {
 
 func (x *FlowCounts) Reset() {
 	*x = FlowCounts{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1118,7 @@ func (x *FlowCounts) String() string {
 func (*FlowCounts) ProtoMessage() {}
 
 func (x *FlowCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1131,7 @@ func (x *FlowCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowCounts.ProtoReflect.Descriptor instead.
 func (*FlowCounts) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FlowCounts) GetCoverage() CountCoverage {
@@ -1115,7 +1194,7 @@ type LossSite struct {
 
 func (x *LossSite) Reset() {
 	*x = LossSite{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1206,7 @@ func (x *LossSite) String() string {
 func (*LossSite) ProtoMessage() {}
 
 func (x *LossSite) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1219,7 @@ func (x *LossSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossSite.ProtoReflect.Descriptor instead.
 func (*LossSite) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LossSite) GetKind() SiteKind {
@@ -1246,7 +1325,7 @@ type UnderlayReport struct {
 
 func (x *UnderlayReport) Reset() {
 	*x = UnderlayReport{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1337,7 @@ func (x *UnderlayReport) String() string {
 func (*UnderlayReport) ProtoMessage() {}
 
 func (x *UnderlayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1350,7 @@ func (x *UnderlayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnderlayReport.ProtoReflect.Descriptor instead.
 func (*UnderlayReport) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UnderlayReport) GetPaths() []*UnderlayPath {
@@ -1325,7 +1404,7 @@ type RefusedPacket struct {
 
 func (x *RefusedPacket) Reset() {
 	*x = RefusedPacket{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1416,7 @@ func (x *RefusedPacket) String() string {
 func (*RefusedPacket) ProtoMessage() {}
 
 func (x *RefusedPacket) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1429,7 @@ func (x *RefusedPacket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedPacket.ProtoReflect.Descriptor instead.
 func (*RefusedPacket) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RefusedPacket) GetEntryPort() string {
@@ -1408,7 +1487,7 @@ type Uncertainty struct {
 
 func (x *Uncertainty) Reset() {
 	*x = Uncertainty{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1499,7 @@ func (x *Uncertainty) String() string {
 func (*Uncertainty) ProtoMessage() {}
 
 func (x *Uncertainty) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1512,7 @@ func (x *Uncertainty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uncertainty.ProtoReflect.Descriptor instead.
 func (*Uncertainty) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Uncertainty) GetReason() InconclusiveReason {
@@ -1516,7 +1595,7 @@ type SizeRange struct {
 
 func (x *SizeRange) Reset() {
 	*x = SizeRange{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1607,7 @@ func (x *SizeRange) String() string {
 func (*SizeRange) ProtoMessage() {}
 
 func (x *SizeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1620,7 @@ func (x *SizeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeRange.ProtoReflect.Descriptor instead.
 func (*SizeRange) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SizeRange) GetMinBytes() uint32 {
@@ -1591,7 +1670,7 @@ type PathNode struct {
 
 func (x *PathNode) Reset() {
 	*x = PathNode{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1682,7 @@ func (x *PathNode) String() string {
 func (*PathNode) ProtoMessage() {}
 
 func (x *PathNode) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1695,7 @@ func (x *PathNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathNode.ProtoReflect.Descriptor instead.
 func (*PathNode) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PathNode) GetSwitchId() string {
@@ -1759,7 +1838,7 @@ type PathEdge struct {
 
 func (x *PathEdge) Reset() {
 	*x = PathEdge{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1850,7 @@ func (x *PathEdge) String() string {
 func (*PathEdge) ProtoMessage() {}
 
 func (x *PathEdge) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1863,7 @@ func (x *PathEdge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathEdge.ProtoReflect.Descriptor instead.
 func (*PathEdge) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PathEdge) GetFromNodeIndex() uint32 {
@@ -1874,7 +1953,7 @@ type PacketGroup struct {
 
 func (x *PacketGroup) Reset() {
 	*x = PacketGroup{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1965,7 @@ func (x *PacketGroup) String() string {
 func (*PacketGroup) ProtoMessage() {}
 
 func (x *PacketGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1978,7 @@ func (x *PacketGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketGroup.ProtoReflect.Descriptor instead.
 func (*PacketGroup) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PacketGroup) GetPacketIds() []byte {
@@ -1952,7 +2031,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\tend_cause\x18\x05 \x01(\x0e2\x15.hoptrace.v1.EndCauseR\bendCause\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12>\n" +
 	"\rtransit_bound\x18\a \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\x12%\n" +
-	"\x0eformat_version\x18\b \x01(\rR\rformatVersion\"\xaf\f\n" +
+	"\x0eformat_version\x18\b \x01(\rR\rformatVersion\"\xe6\f\n" +
 	"\x0fDirectionResult\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.hoptrace.v1.OutcomeR\aoutcome\x12.\n" +
@@ -1989,7 +2068,16 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\tcan_probe\x18x \x01(\bR\bcanProbe\x12)\n" +
 	"\x10unmarkable_count\x18y \x01(\x04R\x0funmarkableCount\x12C\n" +
 	"\x1ecovers_only_marked_connections\x18d \x01(\bR\x1bcoversOnlyMarkedConnections\x12/\n" +
-	"\x14is_loss_rate_unknown\x18e \x01(\bR\x11isLossRateUnknown\"f\n" +
+	"\x14is_loss_rate_unknown\x18e \x01(\bR\x11isLossRateUnknown\x125\n" +
+	"\n" +
+	"lost_flows\x18\xf2\x02 \x03(\v2\x15.hoptrace.v1.LostFlowR\tlostFlows\"\x92\x01\n" +
+	"\bLostFlow\x12%\n" +
+	"\x04flow\x18\x01 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\x12!\n" +
+	"\fmarked_count\x18\x02 \x01(\rR\vmarkedCount\x12\x1d\n" +
+	"\n" +
+	"lost_count\x18\x03 \x01(\rR\tlostCount\x12\x1d\n" +
+	"\n" +
+	"site_index\x18\x04 \x01(\rR\tsiteIndex\"f\n" +
 	"\x06Period\x12/\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05start\x12+\n" +
 	"\x03end\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03end\"\x91\x01\n" +
@@ -2162,7 +2250,7 @@ func file_hoptrace_v1_verdict_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_verdict_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_hoptrace_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_hoptrace_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_hoptrace_v1_verdict_proto_goTypes = []any{
 	(Outcome)(0),                // 0: hoptrace.v1.Outcome
 	(InconclusiveReason)(0),     // 1: hoptrace.v1.InconclusiveReason
@@ -2172,88 +2260,91 @@ var file_hoptrace_v1_verdict_proto_goTypes = []any{
 	(Fate)(0),                   // 5: hoptrace.v1.Fate
 	(*Verdict)(nil),             // 6: hoptrace.v1.Verdict
 	(*DirectionResult)(nil),     // 7: hoptrace.v1.DirectionResult
-	(*Period)(nil),              // 8: hoptrace.v1.Period
-	(*Interruption)(nil),        // 9: hoptrace.v1.Interruption
-	(*TimelinePeriod)(nil),      // 10: hoptrace.v1.TimelinePeriod
-	(*FlowCounts)(nil),          // 11: hoptrace.v1.FlowCounts
-	(*LossSite)(nil),            // 12: hoptrace.v1.LossSite
-	(*UnderlayReport)(nil),      // 13: hoptrace.v1.UnderlayReport
-	(*RefusedPacket)(nil),       // 14: hoptrace.v1.RefusedPacket
-	(*Uncertainty)(nil),         // 15: hoptrace.v1.Uncertainty
-	(*SizeRange)(nil),           // 16: hoptrace.v1.SizeRange
-	(*PathNode)(nil),            // 17: hoptrace.v1.PathNode
-	(*PathEdge)(nil),            // 18: hoptrace.v1.PathEdge
-	(*PacketGroup)(nil),         // 19: hoptrace.v1.PacketGroup
-	(Direction)(0),              // 20: hoptrace.v1.Direction
-	(EndCause)(0),               // 21: hoptrace.v1.EndCause
-	(*durationpb.Duration)(nil), // 22: google.protobuf.Duration
-	(*Range)(nil),               // 23: hoptrace.v1.Range
-	(*Drop)(nil),                // 24: hoptrace.v1.Drop
-	(*UnderlayPath)(nil),        // 25: hoptrace.v1.UnderlayPath
-	(*Flow)(nil),                // 26: hoptrace.v1.Flow
-	(Link)(0),                   // 27: hoptrace.v1.Link
-	(ArmState)(0),               // 28: hoptrace.v1.ArmState
+	(*LostFlow)(nil),            // 8: hoptrace.v1.LostFlow
+	(*Period)(nil),              // 9: hoptrace.v1.Period
+	(*Interruption)(nil),        // 10: hoptrace.v1.Interruption
+	(*TimelinePeriod)(nil),      // 11: hoptrace.v1.TimelinePeriod
+	(*FlowCounts)(nil),          // 12: hoptrace.v1.FlowCounts
+	(*LossSite)(nil),            // 13: hoptrace.v1.LossSite
+	(*UnderlayReport)(nil),      // 14: hoptrace.v1.UnderlayReport
+	(*RefusedPacket)(nil),       // 15: hoptrace.v1.RefusedPacket
+	(*Uncertainty)(nil),         // 16: hoptrace.v1.Uncertainty
+	(*SizeRange)(nil),           // 17: hoptrace.v1.SizeRange
+	(*PathNode)(nil),            // 18: hoptrace.v1.PathNode
+	(*PathEdge)(nil),            // 19: hoptrace.v1.PathEdge
+	(*PacketGroup)(nil),         // 20: hoptrace.v1.PacketGroup
+	(Direction)(0),              // 21: hoptrace.v1.Direction
+	(EndCause)(0),               // 22: hoptrace.v1.EndCause
+	(*durationpb.Duration)(nil), // 23: google.protobuf.Duration
+	(*Flow)(nil),                // 24: hoptrace.v1.Flow
+	(*Range)(nil),               // 25: hoptrace.v1.Range
+	(*Drop)(nil),                // 26: hoptrace.v1.Drop
+	(*UnderlayPath)(nil),        // 27: hoptrace.v1.UnderlayPath
+	(Link)(0),                   // 28: hoptrace.v1.Link
+	(ArmState)(0),               // 29: hoptrace.v1.ArmState
 }
 var file_hoptrace_v1_verdict_proto_depIdxs = []int32{
 	0,  // 0: hoptrace.v1.Verdict.outcome:type_name -> hoptrace.v1.Outcome
 	1,  // 1: hoptrace.v1.Verdict.reason:type_name -> hoptrace.v1.InconclusiveReason
-	20, // 2: hoptrace.v1.Verdict.direction:type_name -> hoptrace.v1.Direction
+	21, // 2: hoptrace.v1.Verdict.direction:type_name -> hoptrace.v1.Direction
 	7,  // 3: hoptrace.v1.Verdict.directions:type_name -> hoptrace.v1.DirectionResult
-	21, // 4: hoptrace.v1.Verdict.end_cause:type_name -> hoptrace.v1.EndCause
-	22, // 5: hoptrace.v1.Verdict.transit_bound:type_name -> google.protobuf.Duration
-	20, // 6: hoptrace.v1.DirectionResult.direction:type_name -> hoptrace.v1.Direction
+	22, // 4: hoptrace.v1.Verdict.end_cause:type_name -> hoptrace.v1.EndCause
+	23, // 5: hoptrace.v1.Verdict.transit_bound:type_name -> google.protobuf.Duration
+	21, // 6: hoptrace.v1.DirectionResult.direction:type_name -> hoptrace.v1.Direction
 	0,  // 7: hoptrace.v1.DirectionResult.outcome:type_name -> hoptrace.v1.Outcome
-	15, // 8: hoptrace.v1.DirectionResult.cause:type_name -> hoptrace.v1.Uncertainty
-	12, // 9: hoptrace.v1.DirectionResult.loss_sites:type_name -> hoptrace.v1.LossSite
-	15, // 10: hoptrace.v1.DirectionResult.uncertainties:type_name -> hoptrace.v1.Uncertainty
-	17, // 11: hoptrace.v1.DirectionResult.nodes:type_name -> hoptrace.v1.PathNode
-	18, // 12: hoptrace.v1.DirectionResult.edges:type_name -> hoptrace.v1.PathEdge
-	19, // 13: hoptrace.v1.DirectionResult.packet_groups:type_name -> hoptrace.v1.PacketGroup
-	16, // 14: hoptrace.v1.DirectionResult.delivered_sizes:type_name -> hoptrace.v1.SizeRange
-	11, // 15: hoptrace.v1.DirectionResult.flow_counts:type_name -> hoptrace.v1.FlowCounts
-	8,  // 16: hoptrace.v1.DirectionResult.sample_period:type_name -> hoptrace.v1.Period
+	16, // 8: hoptrace.v1.DirectionResult.cause:type_name -> hoptrace.v1.Uncertainty
+	13, // 9: hoptrace.v1.DirectionResult.loss_sites:type_name -> hoptrace.v1.LossSite
+	16, // 10: hoptrace.v1.DirectionResult.uncertainties:type_name -> hoptrace.v1.Uncertainty
+	18, // 11: hoptrace.v1.DirectionResult.nodes:type_name -> hoptrace.v1.PathNode
+	19, // 12: hoptrace.v1.DirectionResult.edges:type_name -> hoptrace.v1.PathEdge
+	20, // 13: hoptrace.v1.DirectionResult.packet_groups:type_name -> hoptrace.v1.PacketGroup
+	17, // 14: hoptrace.v1.DirectionResult.delivered_sizes:type_name -> hoptrace.v1.SizeRange
+	12, // 15: hoptrace.v1.DirectionResult.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	9,  // 16: hoptrace.v1.DirectionResult.sample_period:type_name -> hoptrace.v1.Period
 	2,  // 17: hoptrace.v1.DirectionResult.sample_limit:type_name -> hoptrace.v1.SampleLimit
-	9,  // 18: hoptrace.v1.DirectionResult.interruptions:type_name -> hoptrace.v1.Interruption
-	10, // 19: hoptrace.v1.DirectionResult.timeline:type_name -> hoptrace.v1.TimelinePeriod
-	9,  // 20: hoptrace.v1.DirectionResult.sample_restart:type_name -> hoptrace.v1.Interruption
-	9,  // 21: hoptrace.v1.DirectionResult.sample_end:type_name -> hoptrace.v1.Interruption
-	22, // 22: hoptrace.v1.Period.start:type_name -> google.protobuf.Duration
-	22, // 23: hoptrace.v1.Period.end:type_name -> google.protobuf.Duration
-	1,  // 24: hoptrace.v1.Interruption.reason:type_name -> hoptrace.v1.InconclusiveReason
-	8,  // 25: hoptrace.v1.Interruption.period:type_name -> hoptrace.v1.Period
-	8,  // 26: hoptrace.v1.TimelinePeriod.period:type_name -> hoptrace.v1.Period
-	23, // 27: hoptrace.v1.TimelinePeriod.packet_ids:type_name -> hoptrace.v1.Range
-	3,  // 28: hoptrace.v1.FlowCounts.coverage:type_name -> hoptrace.v1.CountCoverage
-	4,  // 29: hoptrace.v1.LossSite.kind:type_name -> hoptrace.v1.SiteKind
-	24, // 30: hoptrace.v1.LossSite.drop:type_name -> hoptrace.v1.Drop
-	16, // 31: hoptrace.v1.LossSite.sizes:type_name -> hoptrace.v1.SizeRange
-	22, // 32: hoptrace.v1.LossSite.arrival_timeout:type_name -> google.protobuf.Duration
-	14, // 33: hoptrace.v1.LossSite.refused_packet:type_name -> hoptrace.v1.RefusedPacket
-	13, // 34: hoptrace.v1.LossSite.underlay:type_name -> hoptrace.v1.UnderlayReport
-	25, // 35: hoptrace.v1.UnderlayReport.paths:type_name -> hoptrace.v1.UnderlayPath
-	16, // 36: hoptrace.v1.UnderlayReport.arrived_sizes:type_name -> hoptrace.v1.SizeRange
-	26, // 37: hoptrace.v1.RefusedPacket.flow:type_name -> hoptrace.v1.Flow
-	1,  // 38: hoptrace.v1.Uncertainty.reason:type_name -> hoptrace.v1.InconclusiveReason
-	22, // 39: hoptrace.v1.Uncertainty.unreachable_duration:type_name -> google.protobuf.Duration
-	8,  // 40: hoptrace.v1.Uncertainty.period:type_name -> hoptrace.v1.Period
-	27, // 41: hoptrace.v1.PathNode.exit_link:type_name -> hoptrace.v1.Link
-	26, // 42: hoptrace.v1.PathNode.flow_in:type_name -> hoptrace.v1.Flow
-	26, // 43: hoptrace.v1.PathNode.flow_out:type_name -> hoptrace.v1.Flow
-	22, // 44: hoptrace.v1.PathNode.mean_residence:type_name -> google.protobuf.Duration
-	22, // 45: hoptrace.v1.PathNode.max_residence:type_name -> google.protobuf.Duration
-	28, // 46: hoptrace.v1.PathNode.state:type_name -> hoptrace.v1.ArmState
-	11, // 47: hoptrace.v1.PathNode.flow_counts:type_name -> hoptrace.v1.FlowCounts
-	27, // 48: hoptrace.v1.PathEdge.link:type_name -> hoptrace.v1.Link
-	11, // 49: hoptrace.v1.PathEdge.flow_counts:type_name -> hoptrace.v1.FlowCounts
-	22, // 50: hoptrace.v1.PathEdge.mean_transit:type_name -> google.protobuf.Duration
-	22, // 51: hoptrace.v1.PathEdge.max_transit:type_name -> google.protobuf.Duration
-	22, // 52: hoptrace.v1.PathEdge.transit_uncertainty:type_name -> google.protobuf.Duration
-	5,  // 53: hoptrace.v1.PacketGroup.fate:type_name -> hoptrace.v1.Fate
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	10, // 18: hoptrace.v1.DirectionResult.interruptions:type_name -> hoptrace.v1.Interruption
+	11, // 19: hoptrace.v1.DirectionResult.timeline:type_name -> hoptrace.v1.TimelinePeriod
+	10, // 20: hoptrace.v1.DirectionResult.sample_restart:type_name -> hoptrace.v1.Interruption
+	10, // 21: hoptrace.v1.DirectionResult.sample_end:type_name -> hoptrace.v1.Interruption
+	8,  // 22: hoptrace.v1.DirectionResult.lost_flows:type_name -> hoptrace.v1.LostFlow
+	24, // 23: hoptrace.v1.LostFlow.flow:type_name -> hoptrace.v1.Flow
+	23, // 24: hoptrace.v1.Period.start:type_name -> google.protobuf.Duration
+	23, // 25: hoptrace.v1.Period.end:type_name -> google.protobuf.Duration
+	1,  // 26: hoptrace.v1.Interruption.reason:type_name -> hoptrace.v1.InconclusiveReason
+	9,  // 27: hoptrace.v1.Interruption.period:type_name -> hoptrace.v1.Period
+	9,  // 28: hoptrace.v1.TimelinePeriod.period:type_name -> hoptrace.v1.Period
+	25, // 29: hoptrace.v1.TimelinePeriod.packet_ids:type_name -> hoptrace.v1.Range
+	3,  // 30: hoptrace.v1.FlowCounts.coverage:type_name -> hoptrace.v1.CountCoverage
+	4,  // 31: hoptrace.v1.LossSite.kind:type_name -> hoptrace.v1.SiteKind
+	26, // 32: hoptrace.v1.LossSite.drop:type_name -> hoptrace.v1.Drop
+	17, // 33: hoptrace.v1.LossSite.sizes:type_name -> hoptrace.v1.SizeRange
+	23, // 34: hoptrace.v1.LossSite.arrival_timeout:type_name -> google.protobuf.Duration
+	15, // 35: hoptrace.v1.LossSite.refused_packet:type_name -> hoptrace.v1.RefusedPacket
+	14, // 36: hoptrace.v1.LossSite.underlay:type_name -> hoptrace.v1.UnderlayReport
+	27, // 37: hoptrace.v1.UnderlayReport.paths:type_name -> hoptrace.v1.UnderlayPath
+	17, // 38: hoptrace.v1.UnderlayReport.arrived_sizes:type_name -> hoptrace.v1.SizeRange
+	24, // 39: hoptrace.v1.RefusedPacket.flow:type_name -> hoptrace.v1.Flow
+	1,  // 40: hoptrace.v1.Uncertainty.reason:type_name -> hoptrace.v1.InconclusiveReason
+	23, // 41: hoptrace.v1.Uncertainty.unreachable_duration:type_name -> google.protobuf.Duration
+	9,  // 42: hoptrace.v1.Uncertainty.period:type_name -> hoptrace.v1.Period
+	28, // 43: hoptrace.v1.PathNode.exit_link:type_name -> hoptrace.v1.Link
+	24, // 44: hoptrace.v1.PathNode.flow_in:type_name -> hoptrace.v1.Flow
+	24, // 45: hoptrace.v1.PathNode.flow_out:type_name -> hoptrace.v1.Flow
+	23, // 46: hoptrace.v1.PathNode.mean_residence:type_name -> google.protobuf.Duration
+	23, // 47: hoptrace.v1.PathNode.max_residence:type_name -> google.protobuf.Duration
+	29, // 48: hoptrace.v1.PathNode.state:type_name -> hoptrace.v1.ArmState
+	12, // 49: hoptrace.v1.PathNode.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	28, // 50: hoptrace.v1.PathEdge.link:type_name -> hoptrace.v1.Link
+	12, // 51: hoptrace.v1.PathEdge.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	23, // 52: hoptrace.v1.PathEdge.mean_transit:type_name -> google.protobuf.Duration
+	23, // 53: hoptrace.v1.PathEdge.max_transit:type_name -> google.protobuf.Duration
+	23, // 54: hoptrace.v1.PathEdge.transit_uncertainty:type_name -> google.protobuf.Duration
+	5,  // 55: hoptrace.v1.PacketGroup.fate:type_name -> hoptrace.v1.Fate
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_verdict_proto_init() }
@@ -2270,7 +2361,7 @@ func file_hoptrace_v1_verdict_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_verdict_proto_rawDesc), len(file_hoptrace_v1_verdict_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -88,6 +88,7 @@ func (a assembler) listMatches(event bpf.Memory, none bpf.Label) bpf.Memory {
 		a.Block(func(next bpf.Label) {
 			key := bpf.Declare[bucketKey](a.Builder)
 			a.Copy(key.Field("Mask"), shapes.Field("Masks").Element(shapeIndex))
+			a.JumpIf(next, omitsLinkTraffic(event, key.Field("Mask")))
 			a.setMaskedTuple(key, event, key.Field("Mask"))
 			a.Set(key.Field("PortIndex"), event.Field("PortIndex"))
 			found := bpf.Lookup[bucket](a.Builder, a.tables.buckets, key, next)
@@ -96,6 +97,17 @@ func (a assembler) listMatches(event bpf.Memory, none bpf.Label) bpf.Memory {
 		})
 	})
 	return matches
+}
+
+// omitsLinkTraffic is true if the selectors with mask leave out the packet of event. See flow.Selector.OmitsLinkTraffic.
+func omitsLinkTraffic(event, mask bpf.Memory) bpf.Condition {
+	getByte := func(tuple bpf.Memory, offset int) bpf.Memory {
+		return bpf.As[uint8](tuple.Field("Destination"), offset)
+	}
+	first := getByte(event, addressWordOffset)
+	return bpf.All(mask.Field("Protocol").Is(0), bpf.Any(
+		bpf.All(event.Field("Version").Is(4), getByte(mask, addressWordOffset).Is(0), bpf.Any(first.Mask(0xF0).Is(0xE0), first.Is(0xFF))),
+		bpf.All(event.Field("Version").Is(6), getByte(mask, 0).Is(0), getByte(event, 0).Mask(0xFE).Is(0xFE))))
 }
 
 func passesFilter(event, matched bpf.Memory) bpf.Condition {

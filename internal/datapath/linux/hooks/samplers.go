@@ -49,6 +49,9 @@ func makeAddressMask(prefix netip.Prefix) Address {
 // makeMask returns the bits of a packet's Tuple that selector compares.
 func makeMask(selector flow.Selector) Tuple {
 	mask := Tuple{Source: makeAddressMask(selector.Source), Destination: makeAddressMask(selector.Destination), Protocol: math.MaxUint8, Version: math.MaxUint8}
+	if selector.IsAnyProtocol {
+		mask.Protocol = 0
+	}
 	if selector.SourcePort != 0 {
 		mask.SourcePort = math.MaxUint16
 	}
@@ -115,7 +118,7 @@ func (s *Sampler) publishLocked(indexes []uint32, change int) error {
 	}
 	atomic.AddUint64(&tables.shared.SamplerCount, uint64(change))
 	hashed := &Tuple{}
-	if fullMask := makeAddressMask(netip.PrefixFrom(netip.IPv6Unspecified(), 128)); s.key.Mask.Source == fullMask && s.key.Mask.Destination == fullMask {
+	if fullMask := makeAddressMask(netip.PrefixFrom(netip.IPv6Unspecified(), 128)); s.key.Mask.Source == fullMask && s.key.Mask.Destination == fullMask && s.key.Mask.Protocol != 0 {
 		hashed = &s.key.Tuple
 	}
 	tables.shared.addUse(uint32(s.key.PortIndex), hashed, change)

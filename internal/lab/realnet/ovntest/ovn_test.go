@@ -180,6 +180,7 @@ func traceAcrossOVN(t *testing.T) {
 		})
 	}
 	requireSuccess(t, traces.Wait())
+	c.checkWholeNIC()
 	c.checkDropHistory()
 	c.checkProbeRefusal()
 	capture.Kill()

@@ -43,11 +43,7 @@ func (v *View) IsAddressSharedAtGateways(ctx context.Context, own *pb.Network, a
 
 // listGatewayCandidates returns the networks whose encoding contains the ID of a gateway of own.
 func (v *View) listGatewayCandidates(ctx context.Context, own *pb.Network) (networkIDs []string, err error) {
-	bucketIDs := make([]BucketID, networkBucketCount)
-	for index := range bucketIDs {
-		bucketIDs[index] = BucketID(SwitchBucketCount + index)
-	}
-	buckets, err := v.source.ReadBuckets(ctx, bucketIDs...)
+	buckets, err := v.source.ReadBuckets(ctx, listNetworkBuckets()...)
 	for _, bucket := range buckets {
 		for networkID, encoded := range iterateRecords(bucket) {
 			if slices.ContainsFunc(own.GetGatewayIds(), func(id string) bool { return bytes.Contains(encoded, []byte(id)) }) {

@@ -44,6 +44,9 @@ const (
 	InventoryServiceExportInventoryProcedure = "/hoptrace.v1.InventoryService/ExportInventory"
 	// InventoryServiceGetVMProcedure is the fully-qualified name of the InventoryService's GetVM RPC.
 	InventoryServiceGetVMProcedure = "/hoptrace.v1.InventoryService/GetVM"
+	// InventoryServiceListSwitchTenantsProcedure is the fully-qualified name of the InventoryService's
+	// ListSwitchTenants RPC.
+	InventoryServiceListSwitchTenantsProcedure = "/hoptrace.v1.InventoryService/ListSwitchTenants"
 )
 
 // InventoryServiceClient is a client for the hoptrace.v1.InventoryService service.
@@ -55,6 +58,8 @@ type InventoryServiceClient interface {
 	// ExportInventory streams one version of the whole inventory. It is complete only if the stream ends without an error.
 	ExportInventory(context.Context, *connect.Request[v1.ExportInventoryRequest]) (*connect.ServerStreamForClient[v1.ExportInventoryResponse], error)
 	GetVM(context.Context, *connect.Request[v1.GetVMRequest]) (*connect.Response[v1.GetVMResponse], error)
+	// ListSwitchTenants returns the tenants and the NICs that depend on a switch.
+	ListSwitchTenants(context.Context, *connect.Request[v1.ListSwitchTenantsRequest]) (*connect.Response[v1.ListSwitchTenantsResponse], error)
 }
 
 // NewInventoryServiceClient constructs a client for the hoptrace.v1.InventoryService service. By
@@ -92,15 +97,22 @@ func NewInventoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(inventoryServiceMethods.ByName("GetVM")),
 			connect.WithClientOptions(opts...),
 		),
+		listSwitchTenants: connect.NewClient[v1.ListSwitchTenantsRequest, v1.ListSwitchTenantsResponse](
+			httpClient,
+			baseURL+InventoryServiceListSwitchTenantsProcedure,
+			connect.WithSchema(inventoryServiceMethods.ByName("ListSwitchTenants")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // inventoryServiceClient implements InventoryServiceClient.
 type inventoryServiceClient struct {
-	importInventory *connect.Client[v1.ImportInventoryRequest, v1.ImportInventoryResponse]
-	updateInventory *connect.Client[v1.UpdateInventoryRequest, v1.UpdateInventoryResponse]
-	exportInventory *connect.Client[v1.ExportInventoryRequest, v1.ExportInventoryResponse]
-	getVM           *connect.Client[v1.GetVMRequest, v1.GetVMResponse]
+	importInventory   *connect.Client[v1.ImportInventoryRequest, v1.ImportInventoryResponse]
+	updateInventory   *connect.Client[v1.UpdateInventoryRequest, v1.UpdateInventoryResponse]
+	exportInventory   *connect.Client[v1.ExportInventoryRequest, v1.ExportInventoryResponse]
+	getVM             *connect.Client[v1.GetVMRequest, v1.GetVMResponse]
+	listSwitchTenants *connect.Client[v1.ListSwitchTenantsRequest, v1.ListSwitchTenantsResponse]
 }
 
 // ImportInventory calls hoptrace.v1.InventoryService.ImportInventory.
@@ -123,6 +135,11 @@ func (c *inventoryServiceClient) GetVM(ctx context.Context, req *connect.Request
 	return c.getVM.CallUnary(ctx, req)
 }
 
+// ListSwitchTenants calls hoptrace.v1.InventoryService.ListSwitchTenants.
+func (c *inventoryServiceClient) ListSwitchTenants(ctx context.Context, req *connect.Request[v1.ListSwitchTenantsRequest]) (*connect.Response[v1.ListSwitchTenantsResponse], error) {
+	return c.listSwitchTenants.CallUnary(ctx, req)
+}
+
 // InventoryServiceHandler is an implementation of the hoptrace.v1.InventoryService service.
 type InventoryServiceHandler interface {
 	// ImportInventory replaces the entries of the sources that it has, atomically, when the stream ends.
@@ -132,6 +149,8 @@ type InventoryServiceHandler interface {
 	// ExportInventory streams one version of the whole inventory. It is complete only if the stream ends without an error.
 	ExportInventory(context.Context, *connect.Request[v1.ExportInventoryRequest], *connect.ServerStream[v1.ExportInventoryResponse]) error
 	GetVM(context.Context, *connect.Request[v1.GetVMRequest]) (*connect.Response[v1.GetVMResponse], error)
+	// ListSwitchTenants returns the tenants and the NICs that depend on a switch.
+	ListSwitchTenants(context.Context, *connect.Request[v1.ListSwitchTenantsRequest]) (*connect.Response[v1.ListSwitchTenantsResponse], error)
 }
 
 // NewInventoryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -165,6 +184,12 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 		connect.WithSchema(inventoryServiceMethods.ByName("GetVM")),
 		connect.WithHandlerOptions(opts...),
 	)
+	inventoryServiceListSwitchTenantsHandler := connect.NewUnaryHandler(
+		InventoryServiceListSwitchTenantsProcedure,
+		svc.ListSwitchTenants,
+		connect.WithSchema(inventoryServiceMethods.ByName("ListSwitchTenants")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/hoptrace.v1.InventoryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case InventoryServiceImportInventoryProcedure:
@@ -175,6 +200,8 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 			inventoryServiceExportInventoryHandler.ServeHTTP(w, r)
 		case InventoryServiceGetVMProcedure:
 			inventoryServiceGetVMHandler.ServeHTTP(w, r)
+		case InventoryServiceListSwitchTenantsProcedure:
+			inventoryServiceListSwitchTenantsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -198,4 +225,8 @@ func (UnimplementedInventoryServiceHandler) ExportInventory(context.Context, *co
 
 func (UnimplementedInventoryServiceHandler) GetVM(context.Context, *connect.Request[v1.GetVMRequest]) (*connect.Response[v1.GetVMResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.InventoryService.GetVM is not implemented"))
+}
+
+func (UnimplementedInventoryServiceHandler) ListSwitchTenants(context.Context, *connect.Request[v1.ListSwitchTenantsRequest]) (*connect.Response[v1.ListSwitchTenantsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hoptrace.v1.InventoryService.ListSwitchTenants is not implemented"))
 }
