@@ -34,7 +34,7 @@ Replies count under the first tuple of their request. So no listed flow has a tr
 | run | result |
 |---|---|
 | `simulate --any-protocol --schedule-count 600` | 2,980 traces, no broken promise; 83.8% of the answerable ones conclusive. The ordinary series must reach 88%. The idle address holds an ID, which costs small caps a miss. |
-| OVN under Linux 6.1 and 6.12, default offloads: TCP over IPv6, UDP, and a denied flow | Only the denied flow was listed, the guests lost nothing else, and no solicitation was marked. One packet of the logged denial stayed unproven in each of 3 runs. Only 40 and 52 forward packets were marked of a cap of 120, which the replies share. |
+| OVN under Linux 6.1 and 6.12, default offloads: TCP over IPv6, UDP, and a denied flow | Only the denied flow was listed, the guests lost nothing else, and no solicitation was marked. One packet of the logged denial stayed unproven, as in a trace of that flow alone. Only 40 and 52 forward packets were marked of a cap of 120, which the replies share. |
 | The same with the agent of 0.3.0 at the first hop | No mark; `hop_not_armed` after 31 s, with the advice to upgrade |
 
 ## The tenants of a switch
