@@ -25,3 +25,24 @@ processes waiting. All 18 printed their verdict, 0.01 to 0.84 s after its record
 Inventory changes are not hedged or retried: a delayed first attempt could overwrite a later update.
 
 That measurement also showed that every command-line process began at the same controller. The first one is now random.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Command line (cli.md)
+
+| command | purpose |
+|---|---|
+| `rerun ID` | Start a new trace with the request of an earlier one. Flags override its fields, and limits that were defaults adapt to them. A VM that was looked up stays, with its NIC, unless its address in the flow changes. In a named VM, a NIC that was looked up follows its address, and stays if that is `*`. `--any-source-port` sets the source port to `*`. |
+| `get ID` | Print a trace as it is. `--evidence` adds watermarks, grants, what the counters show of vanished packets, and late records. |
+| `incidents` | Group the verdicts of the last `--period` by the hop, link or rule that they name, and those by an inferred common cause unless `--ungrouped`. Other switches that running traces cannot reach come first, labelled provisional. |
+
+A link to a trace's page can stand for its `ID`. Operations covers the commands that run and administer a cluster.
+
+### Connecting (cli.md)
+
+List every controller. A request that gets no answer in 0.7 s is also sent to the next one, with the same idempotency
+key, and a wait moves away from a failed controller in about a second. Behind a load balancer it leaves a hung one 4 s after a message was due,
+or after 15 s if the balancer forwards TCP. A refusal under overload is retried after the
+delay that it names, until `--retry-timeout`. Inventory changes are sent once, to a controller that has just answered.

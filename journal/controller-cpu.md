@@ -84,3 +84,13 @@ The slowest call took 65 ms. Submissions that follow one another wait for the co
 | Incidents of 7 days | 33 | 19 | 19 |
 | Status | 31 | 18 | |
 | `batch --no-wait`, 2,000 rows, three runs: by VM; by tenant and address | 470 to 1,480; 1,030 to 1,590 | | |
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Response times (cli.md)
+
+With a million VMs and 19,000 archived traces, a `get`, a `list` or `incidents` takes 31 to 40 ms on loopback, including the start of the process and its TLS connection. The API and the page take 17 to 27 ms.
+These are medians on a busy 32-core AMD EPYC VM; the journal has each operation. A submission can also wait for the commit interval.
+With 40,600 switches and 3 million VMs on 3 otherwise idle cores, `drops` takes 38 ms, and 29 ms through the API or the page.

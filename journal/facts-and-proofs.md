@@ -49,3 +49,14 @@ at two sites, and the rules prefer different ones. The check now accepts any par
 there. Such a healthy trace stays `hop_restarted`. The reference tracer waits for the slowest hop of the path before it marks, so it often starts after a reboot that this
 tracer, which starts earlier, has already met. Those count as misses in `reboots`. Declaring the first packet of every trace a discovery packet would save about 2 of 540
 traces in `restarts`, for 3 more messages in every trace; it was not built. A checkpoint of the evidence in the store was planned and dropped: a proven loss now ends the trace within seconds.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Verifying a verdict (cli.md)
+
+`verify` recomputes the verdict from the evidence and compares every field. It also checks that the evidence has the
+trace's ID, tag, cap, filter and probe setting, the protocol, ports and far address of its flow, the NIC of an outbound request, and that `lead`, `summary` and `next_step` are the
+verdict's. Evidence of an earlier release is checked by the rules of that release, and the wording of another version is not compared:
+`verify` prints its own. Evidence is not signed: `verify` shows that a file is consistent, not where it came from.

@@ -59,3 +59,48 @@ The word "and" in a log's prose made it a filter, which "or" then refused. "fail
 | 185 copies of a flow, no space at the breaks | not run | 198 ms |
 
 The last stays. Trying fewer readings of a long text would remove it, but could hide a port that a break had split.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Flows (cli.md)
+
+- IPv6, UDP, SCTP, ICMP, any letter case, log prefixes, wrapped lines and JSON logs work too, up to 8 KiB.
+- An absent port or `*` matches any port. An address may be a prefix or `*`: `udp 10.0.1.5:* -> 10.0.2.0/24:53`.
+- A conntrack line gives its first tuple. `ss` and `netstat` lines give the local address as the source.
+- Host names are not resolved. Service names such as `https` are.
+- A capture of a tunnel (VXLAN, Geneve, GRE, IP in IP) gives the inner flow, with a notice. Without the inner packet it is refused.
+- A request with its replies is one flow, in the direction of the request. If no packet shows which end opened it, the first one decides, with a notice.
+- An ICMP error gives the flow that it quotes, with a notice. Without a quote it is refused.
+- In a datapath flow or an OpenFlow rule, an omitted or masked field is a wildcard or a prefix. A mask that fits neither is widened, with a notice.
+- A tool's own connection, such as `--db=tcp:192.0.2.1:6642`, gives neither a protocol nor an address.
+- `10.0.1.5/51514->10.0.2.9/443` has ports, because a number is too large for a prefix length. Where both readings fit, as in `10.0.1.5/20->10.0.2.9/21`, it is refused.
+- The protocol `any` matches all. So does text without a protocol, with a notice.
+- Text is also refused if it lacks an address, unless it is only one, or if it holds two flows, lists several ports, or has an IPv6 address whose
+  last group could be a port. The error says which.
+- A number, address or service name that the flow does not use gives a notice that quotes it. It gives a refusal if it is listed beside a port or an address, as in `:443, 5432`, or is
+  called a port while the flow has none, as in `on port 22`. Times, quantities, other keys' values and the fields of the formats above give neither.
+- Comments, a rule's actions and a packet's decoded payload are not read, except a comment or a ticket's description that has the only flow. A row of `iptables -nL` is read as its rule, and a line of `nft monitor trace` as a logged packet.
+
+A filter or a rule can also select packets. The flags and the length in a logged packet do not.
+
+| syntax | TCP flags | size |
+|---|---|---|
+| hoptrace | `tcp_flags=+syn,-ack` | `packet_size=1400-` |
+| pcap-filter | `tcp[tcpflags] & tcp-syn != 0`, `tcp[13] & 0x12 == 2` | `ip[2:2] > 1400`, `greater 1414`, `less`, `len` |
+| Wireshark | `tcp.flags.syn == 1`, `tcp.flags == 0x002` | `ip.len`, `ipv6.plen`, `frame.len` |
+| iptables | `--syn`, `--tcp-flags SYN,ACK SYN` | `--length 1400:1500` |
+| OpenFlow | `tcp_flags=+syn-ack`, `tcp_flags=0x002/0x012` | |
+
+A frame's size is taken to be Ethernet's, 14 bytes more than the IP packet's. A condition on flags or size that has alternatives, such as "SYN or FIN", is
+refused. Any other condition, such as `vlan 7`, is ignored with a notice that quotes it.
+
+`parse-flow -o json` prints `protocol`, `source_address`, `source_port`, `destination_address` and `destination_port`.
+A wildcard port is `null`. `tcp_flags` and `packet_size` are present if the text has such a condition.
+
+### Batch files (cli.md)
+
+A file is CSV with a header, or JSON Lines, of at most 20,000 rows. It is read like an inventory file.
+The fields are, as optional as their flags, `flow`, `vm`, `nic`, `tenant`, `network`, `tcp_flags`, `packet_size`, `wait_for_loss`, `direction`,
+`probe`, `packet_cap`, `rate`, `window`, `deadline` and `note`. The five fields of `parse-flow` can replace `flow`. Flags give the values of empty fields. An integer may be written `10.0`, but no number `1.000` or `1,000`.

@@ -57,3 +57,15 @@ counts the same number of keys in it. Over 500,000 losses a call takes 0.37 s, a
 API's timeout of 30 s; a retry continues with the minutes that are cached. The benchmark puts 110,000 losses into a minute, about
 17 times the reference load, and paging through one minute is quadratic because of the counting above. A minute is now read in
 parts; see [design-review.md](design-review.md).
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Finding traces (cli.md)
+
+`--limit 0` lists all. A time is an age (`90m`, `7d`, `2 weeks ago`), a Unix time, or a date, a time of day or both: `2027-01-31`, `31 Jan`,
+`Jan 31 14:05`, `31.01.2027`, `1/31/2027`, `yesterday 2pm`, `last Monday`. It is in UTC unless it has an offset. `1/2/2027`, `3M` and `10:00-12:00` are refused as ambiguous.
+In `--since`, a date without a year or a time without a date is its latest occurrence; in `--until`, it is the nearest such date, or today's time. If both lack the same part, `--until` is its first occurrence after `--since`. A notice gives the resulting range.
+
+`incidents` prints 20 rows, or up to 1,000 with `--limit`, and says when it has left some out. A row states only what all its traces share, so it names a queue or an MTU only if they agree.

@@ -56,3 +56,40 @@ The manual has these in shorter form.
 ### Drop reasons (verdicts.md)
 
 A site without a reason that loses only packets above the size of every delivered one is reported as an MTU black hole, with both sizes, if chance gives that less than once in 1,000 samples.
+
+### Tracing (cli.md)
+
+| the ticket says | command |
+|---|---|
+| Loss every few minutes | `hoptrace trace --vm vm-42 --flow FLOW --wait-for-loss --window 1h` |
+| Only new connections fail | `hoptrace trace --vm vm-42 --flow FLOW --tcp-flags syn` |
+| Only large packets fail | `hoptrace trace --vm vm-42 --flow FLOW --packet-size 1400-` |
+| It is slow | Any trace. The headline leads with a hop or link whose delay stands out. |
+| Only the VM is known | `hoptrace trace --vm vm-42` |
+| Only an address is known | `hoptrace trace --flow 203.0.113.7:443`; add `--tenant acme` for a private one |
+| It happened last week | `hoptrace list --note 4711 --since 14d` |
+
+A terminal shows provisional counts while the trace runs, and what it waits for: a switch that does not answer, a first packet, or a collector. A pipe gets only the result, without color; `NO_COLOR` turns
+color off on a terminal. The flow as it was understood, those provisional causes, and other notices go to standard error. Ctrl-C ends the wait and
+leaves the trace running.
+
+`in` and `out` count distinct marked packets, discovery packets included. Hops with the same number are branches. `X` marks
+proven loss, and `?` missing evidence or a restart. A rewrite shows the tuple of one packet. Verdicts explains each outcome.
+
+The first four lines are the lead. The headline (`Details`) and the next step take the groups of packets that were not shown delivered in order of size, proven or not: the largest, every other that has
+10% of them, and at least three proven sites. A smaller site has its next step in the path. After `no_loss`, the next step names what limited the sample.
+
+| the output says | meaning |
+|---|---|
+| `flow packets`, `flow 5000, 3 missing` | The flow's packets, marked or not, that entered a hop or link, and at least how many did not come out. `partial`: some connections or some time were not counted. Counts name no hop. |
+| `took 420 µs ± 150 µs`, `took under 40 ms` | The mean time on a link. The uncertainty comes from relating two clocks; one clock times a hop, so a hop has none. |
+| `Delay: packets in B took 250 ms` | Less its uncertainty, the mean is 100 ms or more; or it is 20 ms or more, and ten times the path's median or with a packet at 200 ms. |
+| `02:00:01 [....XX..?..] 02:00:16 UTC` | The timeline. `X`: marked packets were lost in that period. `?`: only the counts show loss, which they do at the connection's next marked packet. Times are the submission's plus the trace's age. |
+| `48 of 66 marked packets dropped between A and B ...; the other 18 vanished there too` | No marked packet crossed the link. The first 18 were sent before B counted the flow's unmarked arrivals, so they are `mark_unverified`. |
+| `A restarted from ... to ..., which the sample does not cover` | Every marked packet was delivered, but none was marked in that period. |
+
+### Output and exit codes (cli.md)
+
+Every command in the table, except `completion`, takes `-o text`, `-o json` or `-o markdown`. JSON has the field names
+of the API. `hoptrace get ID -o markdown` gives a summary to paste into a ticket. In all three formats, control
+characters in rule texts, names and notes are escaped.

@@ -93,3 +93,58 @@ Wording a verdict for the API takes 18 to 52 µs (`BenchmarkAPIWording`, busy ma
 | Rows of 0.3.0 lack the new terms | A rebuild; the pass that added the folded terms | The pass, with a position of its own, so that lists by tenant stay narrow meanwhile. 0.3.0 keeps that position as an unknown field, so the manifest says who wrote it. Old verdicts join no incident of `hop_restarted` or `nic_not_found`. |
 
 Screenshots showed an axis with one label four times, a plot that was one block of amber, and a navigation bar that wrapped at 390 px.
+
+## Details at 0.4.0
+
+The manual has these in shorter form.
+
+### Web page (web.md)
+
+| path | content |
+|---|---|
+| `/` | The form. It takes the same pasted flows as the command line, and shows how it understood them; if it ignores a condition, no trace starts before that was shown. Its fields are the flags of `trace`. Query parameters fill it: `/?vm=vm-42&note=4711`. They are the fields of a batch; any other gives a notice. In a rerun, an unchanged note keeps its line breaks, which the form shows as spaces, and a VM or a NIC that you clear is looked up. |
+| `/traces/ID` | One trace: provisional counts and warnings while it runs, then the verdict, the path of each direction, the evidence (watermarks, grants and counters) and the late records. It has buttons to cancel, rerun, copy a Markdown summary and export the file that `hoptrace verify` reads. |
+| `/incidents` | Recent verdicts, grouped by the hop, link or rule that they name and by common cause, each with a link to exactly its traces. Other switches that running traces cannot reach come first, labelled provisional. The page updates itself every 5 s, and has at most 1,000 rows of each kind, with a notice at that limit. |
+
+### Reading a trace (web.md)
+
+The **graph** has one column for each hop, and one node for each switch that the packets reached or were sent to. Each link has its own
+label with the marked packets sent on it; between two columns with more than 12 links, only those with a finding have one. A graph that is wider than the window
+opens at its largest loss. The direction that leads the headline comes first.
+
+The **timeline** has a bar for each period, as high as its share of lost packets on the scale above it, if the loss rate is known: red if marked packets were lost, amber if only the flow counts show loss.
+
+The **grid** has one column for each marked packet, in the order of marking over an axis with the period in which each was marked, and one row for each hop and for each link that
+lost packets. It shows whether loss came in a burst or was spread out. Amber cells in a link's row vanished there before a counter could
+rule out lost marks. A row's tooltip lists the packet IDs; both directions draw on one range of them.
+
+### Failures (web.md)
+
+| what happens | the page |
+|---|---|
+| No collector reports on a running trace for 4 s | Warns that the counts are not current. |
+| Its controller restarts, or has no quorum | Says so and reloads itself until the trace can be shown. A form that was submitted meanwhile can be submitted again. A sign-in continues, and a cancellation is repeated, by itself. |
+| Its controller is dead | Holds a submitted form, a cancellation or a sign-out, and sends it when the controller answers. |
+| Its controller sends nothing for 4 s | Says so and opens a new stream, which a load balancer can send to another. Every controller can show the trace. |
+| A request is refused | Marks the field, and names it by its label. |
+| The session ends while the form is being filled | Keeps the fields through the sign-in. |
+| A cancellation is refused, or no collector has acted on it yet | Says so. |
+
+### Access (web.md)
+
+Sign in with an API token or an OIDC token of at most 16 KiB. The page has the API's roles: a viewer reads, and a
+tracer also starts and cancels traces.
+
+- The token is kept for 12 hours, encrypted with a key from the store, in a `Secure`, `HttpOnly`, `SameSite=Lax` cookie, and checked on every request. Revoking
+  it ends the session.
+- A sign-out is stored, and ends every copy of the cookie at every controller. If the store cannot take it, the browser is signed out, and the page says so and tries again.
+- Browsers send a cookie to every port of a host. With `--web-url https://NAME:PORT` the page is served only under that name, and other requests are redirected there.
+  Give no other service a certificate for it. A load balancer must then pass the `Host` header on.
+- A request that changes state is refused if it comes from another origin.
+- The content security policy allows only the controller's own script, style sheet and icon. The page loads nothing else.
+  Without JavaScript it loses the flow echo, the copy button and the provisional counts, and reloads a running trace every 3 s.
+
+### Tests (web.md)
+
+`go test ./internal/controller/web/...` drives the page in Chromium if `chromium` is on `PATH`, and skips those tests otherwise.
+`go test ./internal/controller/web -screenshot-directory DIRECTORY` saves a screenshot of each page, at 1280 and 390 px.
