@@ -142,3 +142,21 @@ func TestSwitchOfADeadZoneIsDownAtItsFirstFailure(t *testing.T) {
 		}
 	}
 }
+
+func TestSwitchOfAReturnedZoneIsDownOnlyAfterANewFailure(t *testing.T) {
+	f := newTestFleet(t, 20, 1)
+	f.traceSwitches(0, 20)
+	f.runSeconds(65)
+	if _, isDown := f.GetOutage(formatDeadID(1)); !isDown {
+		t.Fatal("a switch is not down after 65 s")
+	}
+	f.reachability.noteAnswer(formatDeadID(0))
+	if duration, isDown := f.GetOutage(formatDeadID(1)); isDown || duration != 0 {
+		t.Errorf("outage = %s, %t after another switch of the zone has answered, expected none", duration, isDown)
+	}
+	f.runFor(DialTimeout)
+	f.reachability.failures[formatDeadID(1)].lastTime = f.now
+	if f.reachability.mayHaveReturned(formatDeadID(1)) {
+		t.Error("mayHaveReturned = true after a new failure")
+	}
+}

@@ -48,6 +48,8 @@ type reachability struct {
 
 	// zones has those of which a switch has failed, or that the controller has listed.
 	zones map[string]*zoneState
+	// zoneReturnTimes has, by the name of a zone, when it last answered after a long outage.
+	zoneReturnTimes map[string]time.Duration
 }
 
 // failure is an unbroken series of failed attempts to reach one switch.
@@ -63,7 +65,7 @@ type failure struct {
 func newReachability(e *Engine) *reachability {
 	r := &reachability{
 		engine: e, failures: map[string]*failure{}, answerTimes: map[string]time.Duration{}, probeTimes: map[string]time.Duration{}, contactTime: never,
-		zones: map[string]*zoneState{},
+		zones: map[string]*zoneState{}, zoneReturnTimes: map[string]time.Duration{},
 	}
 	r.timer = newTimer(r.report)
 	return r
@@ -123,7 +125,7 @@ func (r *reachability) setSharedOutages(list *pb.OutageList) {
 func (e *Engine) GetOutage(switchID string) (duration time.Duration, isDown bool) {
 	r, now := e.reachability, e.config.Now()
 	outage := r.shared[switchID]
-	if outage.GetDuration() == 0 || now-r.sharedTime > maxSharedAge {
+	if outage.GetDuration() == 0 || now-r.sharedTime > maxSharedAge || r.mayHaveReturned(switchID) {
 		return 0, false
 	}
 	duration = time.Duration(outage.GetDuration()) + now - r.sharedTime

@@ -19,6 +19,9 @@ const (
 	// While any collector says so, each probes one of zoneSampleCount switches with every report. Otherwise a dead rack
 	// would stand for a zone in which no trace runs elsewhere. The sample is drawn again after probePeriod.
 	zoneSampleCount = 256
+	// For zoneReturnPeriod after a zone has returned, the earlier failures of its switches do not count. Their dials are
+	// paced, so a trace would otherwise end without any attempt.
+	zoneReturnPeriod = 2 * time.Minute
 )
 
 // zoneState is what a collector knows of one zone.
@@ -41,6 +44,18 @@ type zoneState struct {
 
 func (z *zoneState) hasFailed() bool { return z != nil && len(z.failedIDs) >= minZoneFailureCount }
 
+func (z *zoneState) hasLongOutage() bool { return time.Duration(z.shared.GetDuration()) >= shedOutage }
+
+// mayHaveReturned reports whether the zone of switchID has just returned, and no attempt to reach switchID has failed since.
+func (r *reachability) mayHaveReturned(switchID string) bool {
+	if len(r.zoneReturnTimes) == 0 {
+		return false
+	}
+	returnTime, hasReturned := r.zoneReturnTimes[r.engine.directory.GetZones()[switchID]]
+	f := r.failures[switchID]
+	return hasReturned && r.engine.config.Now()-returnTime < zoneReturnPeriod && (f == nil || f.lastTime < returnTime+DialTimeout)
+}
+
 // findZone returns nil if switchID has no zone, or nothing is known of that.
 func (r *reachability) findZone(switchID string) *zoneState {
 	if len(r.zones) == 0 {
@@ -59,6 +74,9 @@ func (r *reachability) openZone(name string) *zoneState {
 
 func (r *reachability) noteZoneAnswer(switchID string) {
 	if z := r.findZone(switchID); z != nil {
+		if name := r.engine.directory.GetZones()[switchID]; z.hasLongOutage() && z.answerTime < r.engine.config.Now()-shedOutage {
+			r.zoneReturnTimes[name] = r.engine.config.Now()
+		}
 		z.hasNewAnswer = z.hasNewAnswer || z.hasFailed() || z.shared != nil
 		z.failure, z.answerTime = nil, r.engine.config.Now()
 		clear(z.failedIDs)
@@ -83,7 +101,10 @@ func (r *reachability) noteZoneFailure(l *link) {
 }
 
 func (r *reachability) setSharedZones(outages []*pb.SwitchOutage) {
-	for _, z := range r.zones {
+	for name, z := range r.zones {
+		if z.hasLongOutage() && slices.ContainsFunc(outages, func(outage *pb.SwitchOutage) bool { return outage.GetSwitchId() == name && outage.GetDuration() == 0 }) {
+			r.zoneReturnTimes[name] = r.engine.config.Now()
+		}
 		z.shared = nil
 	}
 	for _, outage := range outages {
