@@ -41,3 +41,4 @@ Replies count under the first tuple of their request. So no listed flow has a tr
 
 The inventory is hashed by VM. A stored index would have to survive the writes of controllers of 0.3.0, which do not know it. So each controller keeps a 16-bit hash of every NIC's switch by bucket, 6 MB for 3 million, and reads again the buckets that have changed.
 With 3 million VMs and 170 submissions a second on 4 cores (`BenchmarkFleet/switch-tenants`), the first call took 659 ms, which is the cost of a scan without the index. The next five took 19 to 27 ms.
+Through the command line, with a lab on the same 4 cores of a busy machine, the first call after an import took 1.15 s, which misses the aim of 1 s, and the next three 46 to 51 ms. Building the index in the background after an import would remove that; it is not done. Neither was measured beside `peak`.
