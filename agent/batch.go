@@ -84,7 +84,7 @@ func (s *logSlice) encode() *pb.RecordBatch {
 func (e *event) encode() *pb.Event {
 	message := &pb.Event{
 		Kind: e.kind, HopIndex: uint32(e.hopIndex), Link: e.link, Peer: sanitizeText(e.peer),
-		MarkMissing: e.markMissing || e.hasCompactMark, HasCompactMark: e.hasCompactMark, HopLimit: uint32(e.hopLimit),
+		MarkMissing: e.markMissing || e.hasCompactMark, HasCompactMark: e.hasCompactMark, HopLimit: uint32(e.hopLimit), ConcurrentCount: uint32(e.concurrentCount),
 		ReceiveDelayed: e.receiveDelayExponent > 0, ReceiveDelayExponent: uint32(e.receiveDelayExponent),
 		FragmentOffset: uint32(e.fragmentOffset), FragmentLength: uint32(e.fragmentLength), IsFlooded: e.isFlooded, IsRouted: e.isRouted,
 		IsAddressed: e.isAddressed, OuterHeader: e.outerHeader.encode(),

@@ -52,6 +52,8 @@ type Packet struct {
 	Fingerprinter Fingerprinter
 	// OuterHeader may be set for LeaveToTunnel of a marked packet. A verdict then narrows a lossy link down to physical paths.
 	OuterHeader *OuterHeader
+	// ConcurrentCount may be set for the leave of a marked packet. It is as in pb.Event.
+	ConcurrentCount uint16
 	// FlowCounter is used only with Config.Offload.
 	FlowCounter FlowCounter
 	// ReceiveDelay is how long the packet waited in this switch before ArriveFromTunnel, or 0 if that is unknown.
@@ -240,7 +242,7 @@ func (a *Agent) handleLeave(visit Visit, peer string, link pb.Link, sentMark []b
 	if !visit.IsLogged() {
 		return
 	}
-	departure := event{kind: pb.EventKind_leave, link: link, peer: peer, isFlooded: packet.IsFlooded && link != pb.Link_vm_port}
+	departure := event{kind: pb.EventKind_leave, link: link, peer: peer, isFlooded: packet.IsFlooded && link != pb.Link_vm_port, concurrentCount: packet.ConcurrentCount}
 	if !departure.isAtPort() {
 		parsed, err := mark.Parse(sentMark)
 		departure.hasCompactMark = sentMark == nil && a.isSentCompact(visit, packet) && packet.getFingerprint() != 0

@@ -146,9 +146,10 @@ func (o *outline) addDeparture(log *recordLog, added departure) bool {
 		added.echoIdentifier = 0
 	}
 	if logged.kind != pb.EventKind_leave || logged.fragmentOffset != 0 || len(*listed) == maxDepartureCount || slices.ContainsFunc(*listed, func(other departure) bool {
-		// A departure stands for every outer header and hop limit.
-		logged.outerHeader, logged.hopLimit = log.events[other.eventIndex].outerHeader, log.events[other.eventIndex].hopLimit
-		if other.eventIndex != added.eventIndex && log.events[other.eventIndex] != logged {
+		// A departure stands for every outer header, hop limit and concurrent count.
+		known := &log.events[other.eventIndex]
+		logged.outerHeader, logged.hopLimit, logged.concurrentCount = known.outerHeader, known.hopLimit, known.concurrentCount
+		if other.eventIndex != added.eventIndex && *known != logged {
 			return false
 		}
 		earlier, later := &log.flows[other.flowIndex], &log.flows[added.flowIndex]

@@ -28,6 +28,7 @@ type event struct {
 	markMissing, isFlooded, isRouted bool
 	isAddressed, hasCompactMark      bool
 	fragmentOffset, fragmentLength   uint16
+	concurrentCount                  uint16
 	link                             pb.Link
 	peer                             string
 	outerHeader                      outerHeaderHandle

@@ -1441,6 +1441,12 @@ components:
           description: |-
             On an arrive or a leave with the compact mark: the TTL or hop limit of the tenant's packet on the link, or 0 if it is unknown.
              It tells the turns of a loop apart. Evidence omits it.
+        concurrent_count:
+          type: integer
+          title: concurrent_count
+          description: |-
+            On a leave: the packets of the connection that entered the hop while this one was in it, and may so have overtaken it. A datapath
+             that forwards one connection on several processors sets it on the first leave that each flow counter counts.
         addressed_switch_id:
           type: string
           title: addressed_switch_id

@@ -42,6 +42,17 @@ func (s *script) duplicate() {
 	s.b.arrive(packetID)
 }
 
+// overtake marks a packet that is in a together with concurrentCount others. Three leave a before it.
+func (s *script) overtake(concurrentCount uint32) {
+	packetID, leave := s.mark(), s.a.makeEvent(pb.EventKind_leave)
+	s.a.arrive(packetID)
+	s.a.flowCounts[pb.EventKind_arrive] += 3
+	leave.ConcurrentCount = concurrentCount
+	s.a.logAt(s.a.computeTime(packetID), packetID, leave)
+	s.b.forward(packetID)
+	s.c.forward(packetID)
+}
+
 // endWindow closes the sampler 5 s after the last mark, and returns the time.
 func (s *script) endWindow() (closeTime time.Duration, sampler *pb.SamplerStatus) {
 	closeTime = s.a.computeTime(s.packetCount) + 5*second
@@ -99,6 +110,33 @@ var countTests = []struct {
 		s.deliver(40)
 		s.count(4, s.a)
 		s.deliver(1)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a buffer overtakes the first mark", "no_loss delivered=2", 0, func(s *script) {
+		s.overtake(3)
+		s.deliver(1)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a buffer overtakes the only mark", "no_loss delivered=1", 0, func(s *script) {
+		s.overtake(3)
+		s.endWindow()
+		s.finish(s.b, s.c)
+	}},
+	{"a buffer is missing, and entered after the first mark had left", "inconclusive sample_incomplete  delivered=2", 0, func(s *script) {
+		s.overtake(0)
+		s.deliver(1)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a buffer is missing after the only mark", "inconclusive sample_incomplete a delivered=1", 0, func(s *script) {
+		s.overtake(0)
+		s.endWindow()
+		s.finish(s.b, s.c)
+	}},
+	{"packets are lost after the second mark, beside concurrent ones", "inconclusive unsampled_loss b delivered=40", 10, func(s *script) {
+		s.overtake(100)
+		s.deliver(19)
+		s.count(11, s.a)
+		s.deliver(20)
 		s.finish(s.a, s.b, s.c)
 	}},
 	{"the rest of a burst, lost after the last mark", "inconclusive unsampled_loss b delivered=2", 0, func(s *script) {

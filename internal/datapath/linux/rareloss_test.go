@@ -137,3 +137,43 @@ func TestFlowCounterHasTheDropsOfItsQueue(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstLeaveHasThePacketsThatEnteredDuringItsVisit(t *testing.T) {
+	for hostIndex, interfaceName := range []string{"eth0", "tap0"} {
+		t.Run(interfaceName, func(t *testing.T) {
+			o := startOverlay(t, overlayConfig{})
+			tuple, c := o.getFlow(flow.UDP), o.collectors[hostIndex]
+			client, server := o.dialFlow(t, tuple)
+			payload := make([]byte, 1000)
+			send := func() {
+				_, err := client.Write(payload)
+				requireSuccess(t, err)
+			}
+			// The first packet takes the tokens, and the queue holds all later ones.
+			runCommands(t, o.hosts[hostIndex].Namespace, "tc qdisc add dev "+interfaceName+" root tbf rate 8bit burst 1600 limit 1000000")
+			transferData(t, client, server, payload)
+			tuple.Network = conformance.Network
+			o.collectors[1].claimFlow(tuple)
+			o.collectors[0].openSampler(tuple.Selector(), 1, 200)
+			waitUntil(t, "a packet is marked", func() bool {
+				send()
+				o.collectors[0].subscribe()
+				return o.collectors[0].getSampler().GetMarkedCount() == 1
+			})
+			const minCount = 3
+			for range minCount {
+				send()
+			}
+			runCommands(t, o.hosts[hostIndex].Namespace, "tc qdisc change dev "+interfaceName+" root tbf rate 10gbit burst 1000000 limit 1000000")
+			send()
+			waitUntil(t, "the mark has left", func() bool {
+				c.fetch()
+				return len(c.records) == 2
+			})
+			enteredCount := c.watermark.GetFlowReadings()[0].GetPacketCount()
+			if count := uint64(c.records[1].GetConcurrentCount()); count < minCount || count >= enteredCount {
+				t.Errorf("concurrent_count = %d, expected at least %d and less than the %d packets that entered", count, minCount, enteredCount)
+			}
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -112,6 +113,7 @@ func (v *hostView) describePoint(event *hooks.Event) (packet agent.Packet, peer 
 		FragmentLength: event.FragmentLength, Time: time.Duration(event.Time),
 		FlowCounter:    agent.FlowCounter{ID: event.CounterID, Count: event.Count, QueueDropCount: event.QueueDropCount},
 		EchoIdentifier: event.EchoIdentifier, Fingerprint: event.Fingerprint, HopLimit: event.Lifetime,
+		ConcurrentCount: uint16(min(event.ConcurrentCount, math.MaxUint16)),
 	}
 	if packet.Size, packet.TCPFlags = event.DescribeMarkedSegment(); event.Link != 0 {
 		// The kernel counts each address of a peer by itself.

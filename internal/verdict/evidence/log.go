@@ -41,6 +41,7 @@ type eventKey struct {
 	queue                                      pb.Queue
 	hopIndex, fragmentOffset, fragmentLength   uint32
 	mtu                                        uint32
+	concurrentCount                            uint32
 	receiveDelayExponent                       uint32
 	markMissing, receiveDelayed, isRuleUnknown bool
 	isFlooded, isRouted                        bool
@@ -54,7 +55,7 @@ type eventKey struct {
 type eventTraits struct {
 	// rank orders the records of a packet by hop index and kind.
 	rank uint16
-	// promptIndex is that of the event without receive_delayed. That flag concerns only the search for slow links, and
+	// promptIndex is that of the event without receive_delayed and concurrent_count. Those concern only slow links and counts, and
 	// would split a step group in two at each busy hop.
 	promptIndex    uint16
 	fragmentOffset uint16
@@ -316,7 +317,7 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 		fragmentOffset: event.GetFragmentOffset(), fragmentLength: event.GetFragmentLength(), isFlooded: event.GetIsFlooded(), isRouted: event.GetIsRouted(),
 		addressedSwitchID: event.GetAddressedSwitchId(), isAddressed: event.GetIsAddressed(),
 		hasCompactMark: event.GetHasCompactMark(), markMissing: event.GetMarkMissing(),
-		receiveDelayed: event.GetReceiveDelayed(), receiveDelayExponent: event.GetReceiveDelayExponent(),
+		receiveDelayed: event.GetReceiveDelayed(), receiveDelayExponent: event.GetReceiveDelayExponent(), concurrentCount: event.GetConcurrentCount(),
 		reason: drop.GetReason(), queue: drop.GetQueue(), mtu: drop.GetMtu(), isRuleUnknown: drop.GetIsRuleUnknown(),
 		ruleID: drop.GetRuleId(), ruleGroup: drop.GetRuleGroup(), ruleText: drop.GetRuleText(),
 		ruleName: drop.GetRuleName(), isDefaultDeny: drop.GetIsDefaultDeny(), allowGroups: drop.GetAllowGroups(), detail: drop.GetDetail(),
@@ -341,9 +342,9 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 			rank: uint16(event.GetHopIndex())<<2 | uint16(event.GetKind()), promptIndex: index, fragmentOffset: uint16(event.GetFragmentOffset()),
 			carriesMark: event.GetKind() == pb.EventKind_leave && proof.IsTunnel(event.GetLink()) && !event.GetMarkMissing(), isDelivery: proof.IsDelivery(event),
 		})
-		if event.GetReceiveDelayed() {
+		if event.GetReceiveDelayed() || event.GetConcurrentCount() > 0 {
 			prompt := proto.CloneOf(event)
-			prompt.ReceiveDelayed, prompt.ReceiveDelayExponent = false, 0
+			prompt.ReceiveDelayed, prompt.ReceiveDelayExponent, prompt.ConcurrentCount = false, 0, 0
 			promptIndex := l.internEvent(prompt)
 			l.traits[index].promptIndex = promptIndex
 		}

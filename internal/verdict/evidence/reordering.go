@@ -196,3 +196,27 @@ func (s *summarizer) mayHoldPackets(run *anchoredRun, scope pb.CountScope, maxDr
 		return index < 0 || readings[index].readTime-readings[index].time > maxDrainDuration
 	})
 }
+
+// excuseConcurrent accounts for the packets that were in a hop together with the first anchor of run. One that overtook it is
+// missing from then on, so they make as much of the deficit up to the next anchor uncertain. It returns that count. Without
+// a next anchor it changes end instead.
+func (s *summarizer) excuseConcurrent(run *anchoredRun, end *tail) int64 {
+	first, concurrentCount := run.passages[0], int64(0)
+	firstRank, lastRank := s.log.traits[first.from.eventIndex].rank, s.log.traits[first.to.eventIndex].rank
+	for _, held := range s.packets[first.packetID] {
+		if rank := s.log.traits[held.eventIndex].rank; firstRank <= rank && rank <= lastRank {
+			concurrentCount += int64(s.log.events[held.loggedEventIndex].GetConcurrentCount())
+		}
+	}
+	if concurrentCount == 0 {
+		return 0
+	}
+	if run.anchorCount > 1 {
+		return min(concurrentCount, max(0, computeDeficit(first, s.listAnchors(run)[1])))
+	}
+	end.uncertainCount += min(concurrentCount, max(end.missingCount, end.overdueCount, end.maskedCount))
+	for _, count := range []*int64{&end.missingCount, &end.overdueCount, &end.maskedCount} {
+		*count = max(0, *count-concurrentCount)
+	}
+	return 0
+}

@@ -839,6 +839,9 @@ type Event struct {
 	// On an arrive or a leave with the compact mark: the TTL or hop limit of the tenant's packet on the link, or 0 if it is unknown.
 	// It tells the turns of a loop apart. Evidence omits it.
 	HopLimit uint32 `protobuf:"varint,310,opt,name=hop_limit,json=hopLimit,proto3" json:"hop_limit,omitempty"`
+	// On a leave: the packets of the connection that entered the hop while this one was in it, and may so have overtaken it. A datapath
+	// that forwards one connection on several processors sets it on the first leave that each flow counter counts.
+	ConcurrentCount uint32 `protobuf:"varint,311,opt,name=concurrent_count,json=concurrentCount,proto3" json:"concurrent_count,omitempty"`
 	// Set by collectors on a leave: the hop logged this switch as the peer, and an AddressPeriod shows that peer had its address.
 	AddressedSwitchId string `protobuf:"bytes,131,opt,name=addressed_switch_id,json=addressedSwitchId,proto3" json:"addressed_switch_id,omitempty"`
 	// Set on a leave to a tunnel, if the switch knows it. Evidence has it in link_headers instead.
@@ -978,6 +981,13 @@ func (x *Event) GetHasCompactMark() bool {
 func (x *Event) GetHopLimit() uint32 {
 	if x != nil {
 		return x.HopLimit
+	}
+	return 0
+}
+
+func (x *Event) GetConcurrentCount() uint32 {
+	if x != nil {
+		return x.ConcurrentCount
 	}
 	return 0
 }
@@ -2489,7 +2499,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\trule_name\x18\x14 \x01(\tR\bruleName\x12&\n" +
 	"\x0fis_default_deny\x18\x15 \x01(\bR\risDefaultDeny\x12!\n" +
 	"\fallow_groups\x18\x16 \x01(\tR\vallowGroups\x12\x17\n" +
-	"\x06detail\x18\x91\x01 \x01(\tR\x06detail\"\x9d\x05\n" +
+	"\x06detail\x18\x91\x01 \x01(\tR\x06detail\"\xc9\x05\n" +
 	"\x05Event\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hoptrace.v1.EventKindR\x04kind\x12\x1b\n" +
 	"\thop_index\x18\x02 \x01(\rR\bhopIndex\x12%\n" +
@@ -2507,7 +2517,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\tis_routed\x18\f \x01(\bR\bisRouted\x12!\n" +
 	"\fis_addressed\x18d \x01(\bR\visAddressed\x12)\n" +
 	"\x10has_compact_mark\x18\x82\x01 \x01(\bR\x0ehasCompactMark\x12\x1c\n" +
-	"\thop_limit\x18\xb6\x02 \x01(\rR\bhopLimit\x12/\n" +
+	"\thop_limit\x18\xb6\x02 \x01(\rR\bhopLimit\x12*\n" +
+	"\x10concurrent_count\x18\xb7\x02 \x01(\rR\x0fconcurrentCount\x12/\n" +
 	"\x13addressed_switch_id\x18\x83\x01 \x01(\tR\x11addressedSwitchId\x12<\n" +
 	"\fouter_header\x18\xde\x02 \x01(\v2\x18.hoptrace.v1.OuterHeaderR\vouterHeader\"\xef\x02\n" +
 	"\x03Gap\x12%\n" +

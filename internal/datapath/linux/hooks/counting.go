@@ -78,10 +78,31 @@ func (a assembler) countMarkedSend(event bpf.Memory) {
 			found := a.findSlot(event, event.Field("SocketMark").Value, unchecked)
 			a.JumpIf(unchecked, found.Field("CounterID").DiffersFrom(counter.Field("ID")))
 			offset := event.Field("Count").Subtract(found.Field("QueuedCount"))
-			a.If(a.Exchange(counter.Field("HasOffset"), bpf.Constant(1)).Is(0), func() { a.Set(counter.Field("QueuedOffset"), offset) })
+			a.If(a.Exchange(counter.Field("HasOffset"), bpf.Constant(1)).Is(0), func() {
+				a.Set(counter.Field("QueuedOffset"), offset)
+				a.countConcurrent(event, found)
+			})
 			a.JumpIf(end, bpf.Not(offset.Subtract(counter.Field("QueuedOffset")).IsNegative()))
 		})
 		a.Clear(event.Field("CounterID"))
+	})
+}
+
+// noteEntry prepares opened, the slot of event, for countConcurrent. The packet must not have been counted yet.
+func (a assembler) noteEntry(event, opened bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		a.Copy(opened.Field("EntryPoint"), event.Field("Point"))
+		a.Set(opened.Field("EntryCount"), event.Field("SegmentCount"))
+		a.Set(opened.Field("EntryCount"), a.findFlowCounter(event, end).Field("Count").Add(event.Field("SegmentCount")))
+	})
+}
+
+// countConcurrent sets the ConcurrentCount of event, whose packet has the slot found.
+func (a assembler) countConcurrent(event, found bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		count := a.Save(bpf.Lookup[flowCounter](a.Builder, a.tables.flowCounters, found.Field("EntryPoint"), end).Field("Count").Subtract(found.Field("EntryCount")))
+		a.JumpIf(end, count.IsNegative())
+		a.Set(event.Field("ConcurrentCount"), count)
 	})
 }
 

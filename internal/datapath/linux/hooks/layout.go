@@ -148,6 +148,8 @@ type Event struct {
 	Time uint64
 	// CounterID identifies the flow counter of Point, and is 0 without one. Count includes this packet.
 	CounterID, Count uint64
+	// ConcurrentCount is as in agent.Packet, for the first marked packet that is Sent at its flow counter.
+	ConcurrentCount uint64
 	// HardwareAddresses are the destination and the source of the tenant's frame, and FirstOption is the start of its
 	// first Geneve option.
 	HardwareAddresses [12]byte
@@ -214,6 +216,9 @@ type slot struct {
 	// Owner is the tag, or else the compactKey.PacketHash with which the packet arrived. Equal packets take the compact mark only
 	// if they have one owner.
 	Owner uint64
+	// EntryPoint is where the packet entered the host. The flow counter there had at least EntryCount once it had counted the packet.
+	EntryPoint Point
+	EntryCount uint64
 }
 
 // globals are the variables that the programs read without a lookup. While a count is 0, they skip its table.

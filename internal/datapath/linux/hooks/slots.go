@@ -61,6 +61,7 @@ func (a assembler) openSlot(event, opened bpf.Memory) {
 		a.setSocketMark(event.Field("SocketMark").Value)
 		a.setPriority(event)
 	})
+	a.noteEntry(event, opened)
 }
 
 func (a assembler) setExpiryTime(found bpf.Memory, timeout time.Duration) {
