@@ -51,8 +51,21 @@ Fingerprints are not stored. If the collector crashes and the sender has lost it
 
 Three rare untrue reasons without the compact mark remain in `testdata/saved`: a migration during a partition, late packets in a collector's outage, and a deadline during an outage of the store.
 
-With 20 healthy HTTP cells of `vxlan-matrix` on 4 saturated cores, 5 of 60 traces were `sample_incomplete`, and 5 of 40 at f90c8cfe. Each missed 3 packets of the replies inside one hop, which is one buffer of that workload.
-The guess is that it overtakes its connection's first mark from another CPU, and leaves before the exit's counter exists. Reading the entry's counter again at the mark's leave would bound that. It was not built.
+At fa2cc2e4, 6 of 69,235 schedules with `--compact-links --seed 9000001` failed, none with a wrong site or a false all-clear. 70.78% of 412,217 traces were conclusive.
+Before these fixes, 45 of 60,000 from seed 7000001 failed, and 70.30% were conclusive. The seeds differ, and other changes lie between the two runs.
+The 6 are not analysed: an untrue `records_incomplete` (9020495, 9021158, 9049983), an untrue `sample_incomplete` (9003212), and one unattached record (9007978, 9043674).
+
+## Packets that overtake a connection's first mark
+
+With 20 healthy HTTP cells of `vxlan-matrix` on 4 saturated cores, 8 of 100 traces were `sample_incomplete`, and 5 of 40 at f90c8cfe. Under a lighter load none of 40 was. Each missed 3 packets of the replies inside one hop.
+
+The records showed why. The first mark of the replies is a 52-byte acknowledgement. The reply's buffer of 3 segments enters the hop after it, on another CPU, and leaves first.
+The mark then has the count 1 at the entry and 4 at the exit, or the buffer leaves before the exit's counter exists.
+
+The first leave at each flow counter now reads the entry's counter again, and reports the difference as `concurrent_count`. That much of the deficit up to the next anchor is uncertain instead of missing.
+
+After that, 1 of 320 traces was `sample_incomplete`. Its first two marks had the counts 1 and 5 at the sender's exit, and 1 and 2 at the receiver's entry, so the buffer probably overtook the mark on the link.
+No counter can tell that from a loss of 3 packets there, because the receiver counts a flow only from its first mark. It stays inconclusive.
 
 ## Details at 0.4.0
 
