@@ -377,7 +377,7 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [rare-false-all-clears-in-the-simulation](rare-false-all-clears-in-the-simulation.md): Four false all-clears on samples of one to twenty packets
 - [reachable-switch-listed-unreachable](reachable-switch-listed-unreachable.md): A switch was listed as unreachable while another collector was connected to it
 - [readded-switch-keeps-enrolment](readded-switch-keeps-enrolment.md): A retired host renewed after its ID was given to a new one
-- [real-network-tests-fail-rarely](real-network-tests-fail-rarely.md): A guest packet was once lost in the setup of the Open vSwitch scenario
+- [real-network-tests-fail-rarely](real-network-tests-fail-rarely.md): A guest packet was twice lost in the setup of the Open vSwitch scenario
 - [reasons-that-the-checker-rejects](reasons-that-the-checker-rejects.md): Two inconclusive reasons that the checker calls untrue
 - [reassembly-hides-lossy-link](reassembly-hides-lossy-link.md): A fragment that waited for reassembly kept a lossy link from being named
 - [reboot-halves-spread-window](reboot-halves-spread-window.md): After a reboot of the first hop, a window ended up to half-way through

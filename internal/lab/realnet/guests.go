@@ -144,7 +144,7 @@ func (n *Network) startGuests(ctx context.Context, t *tenant) error {
 func (n *Network) connectGuest(ctx context.Context, t *tenant, g *guest) (err error) {
 	if g.hop == nil {
 		err = errors.Join(t.vxlanEndpoint.assignAddress(), g.RunIP(fmt.Sprintf("link add %s type vxlan id %d remote %s dstport %d nolearning",
-			guestInterface, t.network, n.hops[len(n.hops)-1].address, packet.VXLANPort)))
+			guestInterface, t.network, n.hops[len(n.hops)-1].address, packet.VXLANPort)), n.waitUntilReachable(ctx, t.vxlanEndpoint))
 	} else if g.hop.linux == nil {
 		if g.Namespace, err = n.createNamespace(); err == nil {
 			err = g.hop.MoveLink(t.getTapName(), g.Namespace, guestInterface)

@@ -185,6 +185,14 @@ func (e endpoint) assignAddress() error {
 	return e.RunIP(fmt.Sprintf("address add %s/30 dev %s", e.address, interfaceName), fmt.Sprintf("route add 192.0.2.0/24 via %s", e.gateway))
 }
 
+// waitUntilReachable returns when e answers the router. The kernel activates a new link, and resolves its neighbor, in the background.
+func (n *Network) waitUntilReachable(ctx context.Context, e endpoint) error {
+	return waitUntil(ctx, fmt.Sprintf("%s to answer the router", e.address), func() error {
+		_, err := n.router.Run(nil, "ping", "-n", "-c", "1", "-W", "1", e.address.String())
+		return err
+	})
+}
+
 func (n *Network) addCloser(closer func() error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
