@@ -112,3 +112,10 @@ Alternating runs on an idle machine with 32 vCPUs, seeds 942788 to 942790. Every
 | loss wait p99, s | 21.2 to 21.3 | 19.5 to 19.9 |
 | acknowledgement p99, ms | 55, 43, 41 | 53, 52, 51 |
 | memory, sum of the roles' peaks, MiB | 2,685 to 2,940 | 2,686 to 2,708 |
+
+## `peak` at 32fb8991 against 03a1d681
+
+docs/performance.md has the figures of these alternating runs, seeds 531101 to 531103. The ratio of the median CPU times is 0.64. At 1943a29d it had been 0.69, on another VM.
+The agents' buffers are 2.5 times those of 0.3.0, and were so at f90c8cfe already; the cause was not isolated. The stand-ins took the same CPU time with both builds.
+
+The tables that these replaced are in docs/performance.md at 91545e14.

@@ -296,7 +296,7 @@ conclusive; the largest excess was 8.4 s. Two of the clusters were installed fro
 
 ## An earlier comparison with the rewrite
 
-This section is not from ae698d2. It was in docs/performance.md until [the comparison at b836baf](../docs/performance.md#against-the-previous-release) replaced it, and "today" in it is an earlier commit of the rewrite.
+This section is not from ae698d2. It was in docs/performance.md until [the comparison at b836baf](../docs/performance.md#on-one-machine) replaced it, and "today" in it is an earlier commit of the rewrite.
 The later comparison has 45 s of arrivals instead of 65 s, so a difference between the two tables may come from the length of the run as well as from the code.
 That includes the loss wait p99, which is worse in the later undisturbed runs: 17.5 and 18.1 s, against 15.7 to 15.8 s here. Its cause was not isolated.
 

@@ -50,3 +50,54 @@ Garbage collection was 27% of a collector and 22% of a controller. Resolving a r
 All controllers and collectors lost power for 60 s. Every gate was zero, 99.2% were conclusive, and the wait p99 was 114 s against a limit of 98 s.
 After the return, 19,000 traces marked at once, and the busiest router got 39,000 marks a second, because interactive traces have no budget. The guests then lagged by up to 5.7 s and skipped 29% of their packets.
 Most of the 520 misses are links at that time; whether the lab's delays caused them was not separated.
+
+## `zone-loss` after the changes
+
+[zone-loss.md](zone-loss.md), [start-limit.md](start-limit.md) and [collector-cpu.md](collector-cpu.md) have the changes. Each run had other VMs, so the rows do not compare well.
+
+| commit | verdicts a second in the flood | garbage collection in a collector | what happened |
+|---|---|---|---|
+| f90c8cfe | about 300 | 27% | Above |
+| 3e0e0c38 | about 1,100, later 400 | 49% | The attribution of compact marks made half of all allocations. One collector kept a queue of 11,000 while three were idle. Not scored: the checker gave each of 103,000 refused traces the hops of tag 0 |
+| 02af7980 | | | Void: the host took 5 of the 8 cores of the clients' VM |
+| 73cea6b4, seed 5107 | 471 | 29% | Scored, below. The hosts took up to 4 cores of a collector's VM and 5 of a switches', and the guests lagged by up to 21 s |
+
+| seconds, at 73cea6b4 | p50 | p90 | p99 | last | mean of the slowest 1% |
+|---|---|---|---|---|---|
+| Acknowledgement | 0.15 | 0.97 | 3.9 | 16.5 | 0.5 |
+| Arming, with the collectors' queue | 6.3 | 53.7 | 95.3 | 135 | 3.5 |
+| Marking | 8.5 | 23.6 | 48.9 | 271 | 20.8 |
+| Proof | 7.2 | 96.9 | 241 | 287 | 241 |
+| **Wait** | **36.9** | **126** | **260** | **299** | **266** |
+| The limit | 11.6 | 21.0 | 47.8 | 73.7 | 13.4 |
+
+That is 3 times the limit at the median and 5 times at p99. From 30 to 80 s a collector computed on 1.5 to 3.8 cores, spent 0.5 in the kernel and had about one more runnable; a controller computed on 2.7. Disks took 0.1.
+Up to p90 the traces wait for CPU time: 29 ms for each verdict, where 16 cores at 1,000 a second allow 16. **The last ones** were marked in time and then stayed in their proof until near the deadline. That is not explained.
+
+It met 5 of 17 measured targets: no engineer refused, the zone's notice and rows, the switches' budget, and memory. One of 120,754 verdicts had an untrue `hop_unreachable`; 49f274be changes its likely cause, and was not run here.
+The run without automation was not made.
+
+## `incident` and `backlog` at 32fb8991
+
+23 VMs, without added delay. One fixed collector lost power in each, and in `incident` the leader too. Every gate was zero.
+
+| seconds, p50; p90; p99; last | `incident`, seed 5108 | `backlog`, seed 5104 |
+|---|---|---|
+| Acknowledgement | 0.04; 0.08; 0.24; 0.9 | 0.03; 0.05; 0.18; 0.6 |
+| Arming | 1.7; 3.2; 5.3; 18.3 | 1.7; 3.2; 5.3; 14.0 |
+| Marking | 8.7; 29.9; 30.2; 49.4 | 12.2; 29.9; 30.9; 47.2 |
+| Proof | 3.4; 6.1; 7.9; 22.3 | 1.3; 6.9; 32.7; 43.3 |
+| **Wait** | **16.1; 32.0; 35.7; 54.5** | **21.2; 37.0; 60.9; 75.7** |
+| The limit | 32.7; 35.1; 38.0; 55.5 | 33.8; 44.5; 63.8; 70.9 |
+
+`incident` no longer queues: each collector computed on 1.6 to 2.2 cores and each controller on 0.8 to 1.0. Of its 220 listed misses, 74 are `mark_unverified` at router-1, probably on the VM that lost 5 cores to its host,
+77 `hop_stalled`, and 36 `hop_restarted`. The last traces of `backlog` wait for the held records, as the limit does; its 178 misses were all submitted before the drain ended.
+
+A second `peak`, at 32fb8991, was stopped by mistake while it was being judged.
+
+## What stands in the way
+
+- **The wait** of `peak`, `incident` and `backlog` is at its limit. Only a smaller sample or a higher rate would shorten it.
+- **CPU time** on `peak` is 12 to 13 ms, nearly 4 times the calculated 3.4. A collector's summaries, handshakes and messages take a fifth each, and their numbers have not fallen.
+  The controllers' fixed cost of Raft and two HTTP calls a trace already make 2.7 ms ([controller-floor.md](controller-floor.md)).
+- **`zone-loss`** needs about half the CPU time for each verdict, and the cause of its long proofs.
