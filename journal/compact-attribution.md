@@ -55,6 +55,10 @@ At fa2cc2e4, 6 of 69,235 schedules with `--compact-links --seed 9000001` failed,
 Before these fixes, 45 of 60,000 from seed 7000001 failed, and 70.30% were conclusive. The seeds differ, and other changes lie between the two runs.
 The 6 are not analysed: an untrue `records_incomplete` (9020495, 9021158, 9049983), an untrue `sample_incomplete` (9003212), and one unattached record (9007978, 9043674).
 
+A campaign from seed 11000001, at 91545e14, found three wrong answers. They are saved as expected failures, and not analysed: 11022579 (a lost packet counts as delivered), 11109533 (two traces exchange two outcomes)
+and 11068810 (a hop is named without its predecessor's leave). It also found untrue reasons (11081082, 11084906, 11125443, 11139143), unattached records (11014072, 11031945, 11044646, 11095512),
+and a stored record that was never generated (11041591, 11114248).
+
 ## Packets that overtake a connection's first mark
 
 With 20 healthy HTTP cells of `vxlan-matrix` on 4 saturated cores, 8 of 100 traces were `sample_incomplete`, and 5 of 40 at f90c8cfe. Under a lighter load none of 40 was. Each missed 3 packets of the replies inside one hop.
