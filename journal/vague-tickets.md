@@ -41,4 +41,14 @@ Replies count under the first tuple of their request. So no listed flow has a tr
 
 The inventory is hashed by VM. A stored index would have to survive the writes of controllers of 0.3.0, which do not know it. So each controller keeps a 16-bit hash of every NIC's switch by bucket, 6 MB for 3 million, and reads again the buckets that have changed.
 With 3 million VMs and 170 submissions a second on 4 cores (`BenchmarkFleet/switch-tenants`), the first call took 659 ms, which is the cost of a scan without the index. The next five took 19 to 27 ms.
-Through the command line, with a lab on the same 4 cores of a busy machine, the first call after an import took 1.15 s, which misses the aim of 1 s, and the next three 46 to 51 ms. Building the index in the background after an import would remove that; it is not done. Neither was measured beside `peak`.
+Through the command line, with a lab on the same 4 cores of a busy machine, the first call after an import took 1.15 s, which misses the aim of 1 s, and the next three 46 to 51 ms. Beside full `peak` it took 1.08 s.
+
+A scan costs 1.4 s of CPU time, of which decompression is half, so no faster parser would suffice. Each controller with over 250,000 NICs now scans in the background, on one processor, once a quarter of the buckets have changed.
+That covers a start, an import and accumulated updates. A search during that scan takes over with 8 readers, up from 4. The price is the 1.4 s for each import, about 75 µs for each updated NIC by calculation, and the 6 MB on every controller.
+
+| first `inventory get --switch` at a controller, ms | before | after |
+|---|---|---|
+| Within 0.1 s of the end of the import | 1,365 | 770 |
+| Beside 50 traces a second, at two other controllers | 1,085; 1,311 | 114; 99 |
+
+That is one run each of `peak` with 3 million VMs and 5,600 switches, all on 4 cores.

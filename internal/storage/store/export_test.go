@@ -23,3 +23,11 @@ func HasSeenFinishedTraces(s *Store) bool {
 	defer s.space.mutex.Unlock()
 	return s.space.hasFinishedTraces && s.space.precedentTag == 0
 }
+
+// CountUnindexedBuckets returns how many buckets current.ListSwitchTenants would have to index first.
+func CountUnindexedBuckets(current *Inventory) int {
+	index := &current.source.store.nicSwitches
+	index.slot <- struct{}{}
+	defer func() { <-index.slot }()
+	return len(index.listStaleBuckets(current.source, 0, len(index.buckets)))
+}

@@ -86,7 +86,7 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store
 	s.replica.store, s.replica.progressRequests, s.replica.changed = s, make(chan struct{}, 1), make(chan struct{})
 	s.history.extensionSlot, s.history.extended = make(chan struct{}, 1), make(chan struct{})
 	s.updates.added, s.relayedUpdates.added = make(chan struct{}, 1), make(chan struct{}, 1)
-	s.nicSwitches.slot = make(chan struct{}, 1)
+	s.nicSwitches.slot, s.nicSwitches.checkRequests = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.tenants.mirror, s.tenants.index = newBucketMirror(table.SwitchBucketCount, table.TopologyBucketCount), table.TenantIndex{}
 	s.switches.mirror, s.switches.entries, s.switches.failoverGroups = newBucketMirror(0, table.SwitchBucketCount), map[string]*pb.Switch{}, map[string][]string{}
 	if err := s.loadSwitches(ctx); err != nil && !errors.Is(err, ErrRestoreIncomplete) {
@@ -95,7 +95,7 @@ func Open(ctx context.Context, client *clientv3.Client, options Options) (*Store
 	}
 	s.refreshUsage(ctx)
 	for _, run := range []func(context.Context){
-		s.followInventory, s.runInventoryWrites, s.runUpdateRelay,
+		s.followInventory, s.runInventoryWrites, s.runUpdateRelay, s.runSwitchIndexing,
 		s.replica.run, s.batcher.run, s.runBarrier, s.runCheckpoints, s.runTagPrefetches, s.runUsageReadings, s.addMissingChecksums,
 	} {
 		s.goroutines.Go(func() { run(background) })

@@ -252,5 +252,6 @@ func (s *Store) loadSwitchesOf(ctx context.Context, head *inventoryHead) error {
 	if err != nil {
 		return err
 	}
+	s.nicSwitches.requestCheck(opened.Counts)
 	return opened.refreshSwitches(ctx)
 }

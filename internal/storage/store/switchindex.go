@@ -4,19 +4,25 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curiocloud/hoptrace/internal/storage/inventory/table"
 	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
 	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
+	"github.com/curiocloud/hoptrace/internal/util/contexttime"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 const (
 	vmBucketCount = table.BucketCount - table.FirstVMBucket
 	// A refresh reads switchIndexBatchSize buckets with one request, and has at most switchIndexReaderCount requests under way.
-	switchIndexBatchSize, switchIndexReaderCount = 64, 4
+	switchIndexBatchSize, switchIndexReaderCount = 64, 8
+	// An inventory of over maxCachedNICCount NICs is indexed in the background once over maxStaleBucketCount buckets have changed.
+	// That is checked at most once in switchIndexCheckInterval.
+	maxStaleBucketCount      = vmBucketCount / 4
+	switchIndexCheckInterval = time.Second
 )
 
 // ErrTooManyNICs is returned by ListSwitchTenants if over half of the buckets have a NIC of the switch.
@@ -24,7 +30,9 @@ var ErrTooManyNICs = errors.New("over about 10,000 NICs name the switch")
 
 // switchIndex finds the buckets with the NICs of a switch. It takes 2 bytes for each NIC. See journal/vague-tickets.md.
 type switchIndex struct {
-	slot chan struct{} // Guards buckets.
+	// checkRequests has a value if the inventory is large, and has changed since the last check.
+	checkRequests chan struct{}
+	slot          chan struct{} // Guards buckets.
 	// Each bucket has its own version, so a refresh that is cancelled keeps what it has read.
 	buckets [vmBucketCount]struct {
 		version InventoryVersion
@@ -32,8 +40,8 @@ type switchIndex struct {
 	}
 }
 
-// ListSwitchTenants returns the tenants that depend on switchID, within those of RestrictToTenants. The first call after an
-// import reads all NICs, and a later one those that have changed.
+// ListSwitchTenants returns the tenants that depend on switchID, within those of RestrictToTenants. It first indexes the
+// NICs that have changed since the last call or background refresh.
 func (i *Inventory) ListSwitchTenants(ctx context.Context, switchID string) ([]*pb.SwitchTenant, error) {
 	defer i.PinRevision()()
 	bucketIDs, err := i.source.store.nicSwitches.findBuckets(ctx, i.source, table.HashSwitch([]byte(switchID)))
@@ -63,20 +71,72 @@ func (x *switchIndex) findBuckets(ctx context.Context, source *bucketSource, has
 	return ids, nil
 }
 
-// refresh brings x to the version of source, even if that is an earlier one.
-func (x *switchIndex) refresh(ctx context.Context, source *bucketSource) error {
-	var changedIDs []table.BucketID
-	for offset := range x.buckets {
+// listStaleBuckets returns the buckets from offset start up to end that may differ in x and source. The caller holds x.slot.
+func (x *switchIndex) listStaleBuckets(source *bucketSource, start, end int) (ids []table.BucketID) {
+	for offset := start; offset < end; offset++ {
 		if id := table.BucketID(table.FirstVMBucket + offset); !source.store.history.isUnchanged(id, x.buckets[offset].version, source.version) {
-			changedIDs = append(changedIDs, id)
+			ids = append(ids, id)
 		}
 	}
+	return ids
+}
+
+// refresh brings x to the version of source, even if that is an earlier one.
+func (x *switchIndex) refresh(ctx context.Context, source *bucketSource) error {
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(switchIndexReaderCount)
-	for ids := range slices.Chunk(changedIDs, switchIndexBatchSize) {
+	for ids := range slices.Chunk(x.listStaleBuckets(source, 0, len(x.buckets)), switchIndexBatchSize) {
 		readers.Go(func() error { return x.readBuckets(ctx, source, ids) })
 	}
 	return readers.Wait()
+}
+
+// requestCheck is called with each new version of the inventory. A small one takes milliseconds to index on demand.
+func (x *switchIndex) requestCheck(counts table.Counts) {
+	if counts.NICCount > maxCachedNICCount {
+		select {
+		case x.checkRequests <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (s *Store) runSwitchIndexing(ctx context.Context) {
+	for isOpen := true; isOpen; isOpen = contexttime.Sleep(ctx, switchIndexCheckInterval) {
+		select {
+		case <-ctx.Done():
+		case <-s.nicSwitches.checkRequests:
+			// After an error, the next change or ListSwitchTenants reads the remaining buckets.
+			if err := s.nicSwitches.refreshInBackground(ctx, s); err != nil && ctx.Err() == nil {
+				s.logger.Warn("could not index the NICs by switch", "error", err)
+			}
+		}
+	}
+}
+
+// refreshInBackground uses one processor, and holds x.slot for one batch at a time, so a ListSwitchTenants takes over with all readers.
+func (x *switchIndex) refreshInBackground(ctx context.Context, s *Store) error {
+	current, err := s.ReadRecentInventory(ctx)
+	if err != nil {
+		return err
+	}
+	defer current.PinRevision()()
+	release, err := kv.AcquireSlot(ctx, x.slot)
+	if err != nil {
+		return err
+	}
+	staleCount := len(x.listStaleBuckets(current.source, 0, len(x.buckets)))
+	release()
+	if staleCount <= maxStaleBucketCount {
+		return nil
+	}
+	for start := 0; start < len(x.buckets) && err == nil; start += switchIndexBatchSize {
+		if release, err = kv.AcquireSlot(ctx, x.slot); err == nil {
+			err = x.readBuckets(ctx, current.source, x.listStaleBuckets(current.source, start, min(start+switchIndexBatchSize, len(x.buckets))))
+			release()
+		}
+	}
+	return err
 }
 
 // readBuckets bypasses the cache of buckets, which it would only flush.
