@@ -12,22 +12,42 @@ import (
 )
 
 func TestRecordsOfCompactVisitsAreJoinedByFingerprint(t *testing.T) {
+	t.Run("built in memory", func(t *testing.T) {
+		var builder Builder
+		checkCompactJoin(t, &builder, builder.Build)
+	})
+	t.Run("loaded from a file", func(t *testing.T) {
+		directory := t.TempDir()
+		checkCompactJoin(t, openTestWriter(t, directory), func() ledger.Ledger {
+			loaded, err := LoadLedger(directory)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return loaded
+		})
+	})
+}
+
+// checkCompactJoin passes arrivals and their records to recorder, and checks the result of buildLedger.
+func checkCompactJoin(t *testing.T, recorder interface {
+	Record(vswitch.Event)
+	RecordTracer(*TracerEvent)
+}, buildLedger func() ledger.Ledger) {
 	const tag, epoch, loggedID, unloggedID, ownFingerprint = 1, 9, 7, 8, 70
-	var builder Builder
 	for _, packetID := range []mark.PacketID{loggedID, unloggedID} {
-		builder.Record(vswitch.Event{
-			Kind: vswitch.EventArrived, Time: time.Duration(packetID), Switch: "b", Tag: tag, PacketID: packetID, HopIndex: 2,
+		recorder.Record(vswitch.Event{
+			Kind: vswitch.EventArrived, Time: time.Duration(packetID), Switch: "b", Tag: tag, PacketID: packetID, HopIndex: 2, Peer: "a",
 			Link: pb.Link_vxlan, Mark: vswitch.MarkCompact, Fingerprint: 10 * uint32(packetID), IsDeferred: true,
 		})
 	}
 	// The rows are a packet of another trace, one of this trace, and a record of a packet that the switch never had.
 	firstVisit := uint32(mark.FirstVisitNumber)
-	builder.RecordTracer(&TracerEvent{Kind: BatchSent, Time: time.Second, Switch: "b", Tag: tag, VisitTimes: []time.Duration{1, loggedID}, Batch: &pb.RecordBatch{
+	recorder.RecordTracer(&TracerEvent{Kind: BatchSent, Time: time.Second, Switch: "b", Tag: tag, Epoch: epoch, VisitTimes: []time.Duration{1, loggedID}, Batch: &pb.RecordBatch{
 		Epoch: epoch, SequenceDeltas: []uint32{0, 1, 1}, PacketIds: []uint32{firstVisit, firstVisit + 1, 3}, Fingerprints: []uint32{5, ownFingerprint, 6},
 		TimeDeltas: make([]int64, 3), Sizes: make([]uint32, 3), EventIndexes: make([]uint32, 3), FlowIndexes: make([]uint32, 3),
-		Events: []*pb.Event{{Kind: pb.EventKind_arrive, HopIndex: 1}},
+		Events: []*pb.Event{{Kind: pb.EventKind_arrive, HopIndex: 1, Peer: "a"}},
 	}})
-	hop := builder.Build().Hops[0]
+	hop := buildLedger().Hops[0]
 	if logged, unlogged := hop.Details[hop.Events[0].DetailIndex], hop.Details[hop.Events[1].DetailIndex]; logged.Epoch != epoch || unlogged.Epoch != 0 {
 		t.Errorf("epochs of the arrivals = %d and %d, expected %d and 0", logged.Epoch, unlogged.Epoch, epoch)
 	}

@@ -21,7 +21,7 @@ import (
 //
 // A count is the index of a vswitch.FlowPoint, a period, and one byte that the writer increments in place.
 const (
-	fileMagic           = "HTEVNT\x00\x03"
+	fileMagic           = "HTEVNT\x00\x04"
 	committedSizeOffset = 8
 	headerSize          = 16
 	fileExtension       = ".events"
@@ -177,6 +177,7 @@ func (c *codec) codeBatch(batch *pb.RecordBatch) {
 		}
 		codeNumber(c, &batch.Events[index].Kind)
 		codeNumber(c, &batch.Events[index].HopIndex)
+		codeText(c, &batch.Events[index].Peer)
 	}
 	for index := range codeLength(c, &batch.Gaps) {
 		if c.isDecoding {
