@@ -69,7 +69,7 @@ cap from a restart of the first hop. Profile-guided optimization was not tried.
 
 Medians of 7 calls, in milliseconds, against `hoptrace-lab up` on loopback with one controller, a million VMs in 10,000 networks and 19,000 archived traces. The
 machine was a shared 32-core AMD EPYC VM at a load average of 70 to 80. Each call starts a process and opens a TLS connection. The API and the page were timed with `curl`.
-The slowest call took 65 ms. Submissions that follow one another wait for the controller's [commit interval](../docs/api.md#performance), which was 50 ms in this measurement.
+The slowest call took 65 ms. Submissions that follow one another wait for the controller's [commit interval](../docs/performance.md), which was 50 ms in this measurement.
 
 | operation | command line | API (JSON) | page |
 |---|---|---|---|

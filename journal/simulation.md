@@ -210,7 +210,7 @@ The first 3,000 schedules of `--situation any` on the new tracer had 93 failures
 
 The checker was wrong in some cases. The largest change: a packet that a later one overtook is `displaced` in the ledger, and may count as missing, because no counter can
 tell it from a lost one at the end of a sample. An `unsampled_loss` without a real loss is still a miss. Three combinations are no longer generated, because the product
-cannot decide them; [the document](../docs/simulation.md#situations) lists them as limits.
+cannot decide them; [the document](../docs/simulation.md) lists them as limits.
 
 Wrong guess: requiring 30 anchors before a link is called stripping removes an untrue `mark_lost` on links that lose and duplicate packets, but names links that do strip.
 

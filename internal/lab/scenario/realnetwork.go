@@ -27,7 +27,7 @@ const (
 )
 
 // RealNetwork describes one path of switches in network namespaces, and the tenants whose real guests send traffic
-// along it. docs/real-networks.md is the reference.
+// along it. scenarios/README.md is the reference.
 type RealNetwork struct {
 	// Linux makes every hop forward in the kernel, with the Linux agent. Otherwise a hop is a stand-in or Open vSwitch.
 	Linux   bool         `yaml:"linux"`
