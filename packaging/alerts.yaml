@@ -1,5 +1,5 @@
 # Prometheus alert rules for one hoptrace cluster. They assume that every node is scraped in a job
-# whose name starts with "hoptrace". docs/operations.md says what to do about each alert.
+# whose name starts with "hoptrace". docs/playbook.md has the first step for each alert.
 groups:
   - name: hoptrace
     rules:

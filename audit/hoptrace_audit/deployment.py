@@ -1,4 +1,4 @@
-"""A cluster that is set up with the commands of docs/operations.md."""
+"""A cluster that is set up with the commands of docs/install.md."""
 
 import functools
 import os

@@ -175,7 +175,7 @@ func TestEnrolmentAdmitsOneKeyForEachSwitch(t *testing.T) {
 	})
 }
 
-// TestFleetEnrols logs its timings. docs/certificates.md has those for -switch-count 40600.
+// TestFleetEnrols logs its timings. journal/enrolment.md has those for -switch-count 40600.
 func TestFleetEnrols(t *testing.T) {
 	t.Parallel()
 	const concurrentCount = 256
