@@ -20,6 +20,7 @@ from hoptrace_audit.operatorrun import run_operator_tasks, run_wrong_clock
 from hoptrace_audit.overloadrun import run_overload
 from hoptrace_audit.report import check_record
 from hoptrace_audit.soak import run_soak
+from hoptrace_audit.supportrun import run_support
 from hoptrace_audit.upgraderun import run_upgrade
 from hoptrace_audit.zonerun import run_zone_loss
 
@@ -36,7 +37,7 @@ RUNS: dict[str, tuple[Any, ...]] = {
     "late-records": (run_faults, LATE_RECORD_PLAN, "ahead"), "peak": (run_faults, PEAK_PLAN, "ahead"),
     "switch-clocks": (run_faults, SWITCH_CLOCK_PLAN, "ahead"), "compact-ahead": (run_faults, COMPACT_PLAN, "ahead"),
     "compact-per-trace": (run_faults, COMPACT_PLAN, "per-trace"), "rare-loss": (run_faults, RARE_LOSS_PLAN, "ahead"),
-    "zone-loss": (run_zone_loss,), "bulk": (run_bulk,), "real-hosts": (run_real_hosts,),
+    "zone-loss": (run_zone_loss,), "bulk": (run_bulk,), "support": (run_support,), "real-hosts": (run_real_hosts,),
 }
 
 

@@ -2,7 +2,7 @@
 
 import unittest
 
-from hoptrace_audit.capture import (ETHERNET_HEADER_SIZE, GENEVE_PORT, compute_crc32c, decode_compact_mark, decode_mark, decode_packet, decode_packet_key,
+from hoptrace_audit.capture import (ETHERNET_HEADER_SIZE, GENEVE_PORT, compute_crc32c, decode_mark, decode_packet, decode_packet_key, decode_trailer,
                                     decode_tunnel, is_control_message)
 
 # A Geneve datagram from a capture, cut after 8 bytes of its TCP payload.
@@ -26,8 +26,9 @@ class CaptureTest(unittest.TestCase):
     def test_decodes_the_compact_mark(self) -> None:
         frame = decode_tunnel(GENEVE_PORT, DATAGRAM)[1].ljust(ETHERNET_HEADER_SIZE + 0x80, b"\0")
         trailer = bytes.fromhex("b7020005" "00000001" "0000000000000009")
-        self.assertEqual([decode_compact_mark(frame + trailer + bytes([ttl])) for ttl in (160, 161, 192, 193)], [None, (9, 5, 2), (9, 5, 2), None])
-        self.assertIsNone(decode_compact_mark(frame))
+        self.assertEqual([decode_trailer(frame + trailer + bytes([ttl])) for ttl in (160, 161, 192, 193)],
+                         [((9, 5, 2), has_mark) for has_mark in (False, True, True, False)])
+        self.assertIsNone(decode_trailer(frame))
 
     def test_tells_an_echo_from_a_packet(self) -> None:
         self.assertTrue(is_control_message(GENEVE_PORT, bytes.fromhex("008088b6000000000100000010d754360e726f757465722d31")))

@@ -60,8 +60,19 @@ class EvidenceChecksTest(CheckTestCase):
         self.assert_results(checks_verdict.check_compact_marks, {"forged by the underlay": other}, {}, flows=[{**FLOW, "faults": [{"kind": "false_mark"}]}])
 
     def test_mark_lost_on_plain_vxlan(self) -> None:
-        alone, competing = (build_trace({"reason": "mark_lost", "directions": [{"direction": "forward", "competing_trace_count": count}]}) for count in (0, 1))
-        flow: Json = {**FLOW, "path": [{**hop, "link": "vxlan"} for hop in FLOW["path"]], "faults": []}
-        self.assert_results(checks_explanation.check_true_reasons, {}, {"no equal packets": competing}, flows=[flow])
-        self.assert_results(checks_explanation.check_true_reasons, {"two traces of equal packets": competing}, {"one trace": alone},
-                            flows=[{**flow, "faults": [{"kind": "retransmit"}]}])
+        def build_entries(count: int = 1, switch_id: str = "host-1", tag: str = "b", time: float = 0, payload_hash: int = 7, *others: Json) -> list[Json]:
+            """The packet 0 of the trace leaves host-1 without a mark at time 1. tag has marked one with payload_hash at time."""
+            cause = {"reason": "mark_lost", "switch_id": switch_id, "last_seen_switch_id": switch_id, "packet_count": count}
+            direction = {"direction": "forward", "cause": cause, "uncertainties": [cause, *others]}
+            sends = [[1, 0, 1, "host-1", "router-1", 7], [1.1, 0, 2, "router-1", "router-3", 7]]
+            return [*build_trace({"outcome": "inconclusive", "reason": "mark_lost", "direction": "forward", "directions": [direction]}),
+                    {"kind": "markless_sends", "tag": "a", "datagrams": sends},
+                    {"kind": "marks", "tag": tag, "datagrams": [[time, 5, *send[2:5], payload_hash] for send in sends]}]
+
+        flows = [{**FLOW, "faults": [{"kind": "retransmit"}]}]
+        for check in (checks_explanation.check_true_reasons, checks_verdict.check_conclusiveness):
+            self.assert_results(check, {"an equal packet of another trace": build_entries()}, {
+                "more packets": build_entries(count=2), "a later switch": build_entries(switch_id="router-1"), "its own packet": build_entries(tag="a"),
+                "over a minute earlier": build_entries(time=-60), "an unequal packet": build_entries(payload_hash=8)}, flows=flows)
+        self.assert_results(checks_verdict.check_conclusiveness, {}, {
+            "beside an unproven loss": build_entries(1, "host-1", "b", 0, 7, {"reason": "mark_unverified", "packet_count": 9})}, flows=flows)

@@ -10,7 +10,7 @@ import ssl
 import struct
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from .record import Json, RecordWriter
@@ -21,10 +21,14 @@ RETRYABLE_STATUSES = (0, 503)
 
 
 class Client:
-    """A status of 0 stands for a call without a response, which may have taken effect."""
+    """A status of 0 stands for a call without a response, which may have taken effect.
 
-    def __init__(self, servers: list[str], ca_file: pathlib.Path, token: str, record: RecordWriter) -> None:
-        self.servers, self.token = servers, token
+    tenants are those to which token is limited. Such a client gets redacted traces, so its calls are recorded as tenant_call.
+    """
+
+    def __init__(self, servers: list[str], ca_file: pathlib.Path, token: str, record: RecordWriter, tenants: Sequence[str] = ()) -> None:
+        self.servers, self.token, self.tenants = servers, token, tenants
+        self.call_kind = "tenant_call" if tenants else "call"
         self.tls_context = ssl.create_default_context(cafile=ca_file)
         self.record = record
         self._lock = threading.Lock()
@@ -40,7 +44,7 @@ class Client:
             response = json.loads(body)
         except ValueError:
             response = {"message": body.decode(errors="replace")}
-        self.record.append("call", method=method, server=server, request=request, start=start, end=time.time(),
+        self.record.append(self.call_kind, method=method, server=server, request=request, start=start, end=time.time(),
                            status=status, response=response, retry_after=headers.get("Retry-After"))
         return (0, {}) if discard_response else (status, response)
 

@@ -71,7 +71,8 @@ class VerdictStream:
     def __init__(self, client: Client, filters: Json) -> None:
         self._client, self._filters, self._resume_token = client, filters, ""
         self.trace_ids: set[str] = set()
-        client.record.append("verdict_stream", filters=filters)
+        self._scope = {**filters, "token_tenants": client.tenants} if client.tenants else filters
+        client.record.append("verdict_stream", filters=self._scope)
         wait_until(lambda: self._read_messages(1), STREAM_TIMEOUT, "the first message of WatchVerdicts")
 
     def follow_verdicts(self, stop: threading.Event) -> None:
@@ -86,9 +87,9 @@ class VerdictStream:
         traces = [trace for message in messages for trace in message.get("traces", [])]
         self._resume_token = messages[-1]["resume_token"] if messages else self._resume_token
         self.trace_ids.update(trace["id"] for trace in traces)
-        self._client.record.append("call", method="WatchVerdicts", server=server, request=request, start=start, end=time.time(), status=200,
-                                   response={"traces": traces})
-        self._client.record.append("verdict_messages", filters=self._filters, trailer=trailer, ids=[trace["id"] for trace in traces],
+        self._client.record.append(self._client.call_kind, method="WatchVerdicts", server=server, request=request, start=start, end=time.time(),
+                                   status=200, response={"traces": traces})
+        self._client.record.append("verdict_messages", filters=self._scope, trailer=trailer, ids=[trace["id"] for trace in traces],
                                    omitted_count=sum(int(message.get("omitted_trace_count", 0)) for message in messages))
         return bool(messages)
 

@@ -69,8 +69,8 @@ def get_packet_size(packet: bytes) -> int:
     return packet[2] << 8 | packet[3] if packet[0] >> 4 == 4 else 40 + (packet[4] << 8 | packet[5])
 
 
-def decode_compact_mark(frame: bytes) -> tuple[int, int, int] | None:
-    """Returns what decode_mark does, or None unless the outer TTL is a compact mark. The tag is 0 if no first hop marked the packet.
+def decode_trailer(frame: bytes) -> tuple[tuple[int, int, int], bool] | None:
+    """Returns what decode_mark does, and whether the outer TTL is a compact mark. The tag is 0 if no first hop marked the packet.
 
     The compact mark has no ID, so the values are those of the lab's trailer, which no agent reads.
     """
@@ -78,7 +78,7 @@ def decode_compact_mark(frame: bytes) -> tuple[int, int, int] | None:
     if len(trailer) != TRAILER.size:
         return None
     magic, hop_index, packet_id, tag, outer_ttl = TRAILER.unpack(trailer)
-    return (tag, packet_id, hop_index) if magic == TRAILER_MAGIC and outer_ttl in COMPACT_MARK_TTLS else None
+    return ((tag, packet_id, hop_index), outer_ttl in COMPACT_MARK_TTLS) if magic == TRAILER_MAGIC else None
 
 
 def decode_packet(packet: bytes) -> tuple[int | None, bytes | None]:

@@ -12,7 +12,9 @@ BUDGET_INTERVAL = 5
 
 def matches_stream(history: History, trace: Json, filters: Json) -> bool:
     """Only the batch caller sets own_only."""
-    return filters.get("tenant") in (None, trace.get("tenant")) and (not filters.get("own_only") or trace["submitter"] == history.setup["batch_caller"])
+    tenant = trace.get("tenant")
+    return (filters.get("tenant") in (None, tenant) and tenant in filters.get("token_tenants", [tenant])
+            and (not filters.get("own_only") or trace["submitter"] == history.setup["batch_caller"]))
 
 
 def check_verdict_streams(history: History) -> Results:

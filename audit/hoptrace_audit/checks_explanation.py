@@ -1,7 +1,7 @@
 """Checks of what a verdict says besides its loss sites: the outcome, the path and the reason."""
 
 from .checks_api import has_leading_site
-from .checks_verdict import has_contested_marks, has_damaged_marks, has_traffic, list_true_sites
+from .checks_verdict import has_damaged_marks, has_traffic, is_contested, list_true_sites
 from .history import History, Results
 from .network import list_path_switches
 from .record import Json
@@ -43,9 +43,11 @@ def check_true_reasons(history: History) -> Results:
     """A reason that states a fact about the flow or the trace is true."""
     for trace in history.list_decided_traces():
         flow, reason = history.get_flow(trace), trace["verdict"].get("reason")
+        causes = [direction["cause"] for direction in trace["verdict"].get("directions", []) if direction.get("cause", {}).get("reason") == "mark_lost"]
         facts = {
             "no_traffic": not has_traffic(flow, trace),
-            "mark_lost": has_damaged_marks(flow) or has_contested_marks(history, trace) or is_chance_loss(flow, trace["verdict"]),
+            "mark_lost": has_damaged_marks(flow) or is_chance_loss(flow, trace["verdict"])
+            or bool(causes) and all(is_contested(history, trace, cause) for cause in causes),
             "nic_not_found": "later_first_hop" in flow,
             "cancelled": trace["id"] in history.cancelled_ids,
             "store_restored": history.setup["run"] == "recovery",

@@ -19,6 +19,8 @@ MIN_THINNED_SAMPLE_COUNT = 66
 # The marks that a lossy link may take before the first that crosses it, and after the last.
 MAX_UNVERIFIED_COUNT = 4
 MAX_UNMARKED_DELAY = 1.0
+# For so many seconds, a switch gives equal packets the compact mark for only one trace.
+COMPACT_KEY_LIFETIME = 60
 # Seconds before and after a fault that stops forwarding in which unmarked packets are not judged.
 FORWARDING_FAULT_MARGIN = 1.0
 FORWARDING_FAULTS = ("kill", "pause", "stall_datapath", "restart", "stop_agent", "power_loss")
@@ -69,11 +71,19 @@ def has_damaged_marks(flow: Json) -> bool:
     return any(fault["kind"] in MARK_FAULTS for fault in flow["faults"])
 
 
-def has_contested_marks(history: History, trace: Json) -> bool:
-    """Reports whether another trace can have marked an equal packet. A switch gives equal packets the compact mark for only one trace."""
-    flow = history.get_flow(trace)
-    return any(fault["kind"] in ("retransmit", "duplicate") for fault in flow["faults"]) and any(
-        direction.get("competing_trace_count") for direction in trace["verdict"].get("directions", []))
+def count_contested_marks(history: History, trace: Json, switch_id: str) -> int:
+    """Returns how many packets of trace lost their mark at switch_id within COMPACT_KEY_LIFETIME of an equal one that it marked for another trace."""
+    first_sends = {datagram[1]: datagram for datagram in reversed(history.markless_sends.get(trace["tag"], []))}
+    return sum(source == switch_id and payload_hash is not None and any(
+        other[3:] == [source, destination, payload_hash] and abs(time - other[0]) <= COMPACT_KEY_LIFETIME
+        for tag, datagrams in history.marks.items() if tag != trace["tag"] for other in datagrams)
+        for time, _, _, source, destination, payload_hash in first_sends.values())
+
+
+def is_contested(history: History, trace: Json, cause: Json) -> bool:
+    """Reports whether cause is a mark_lost of no more packets than its switch had to send without the compact mark."""
+    return bool(cause["reason"] == "mark_lost" and cause.get("switch_id") == cause.get("last_seen_switch_id")
+                and 0 < cause.get("packet_count", 0) <= count_contested_marks(history, trace, cause["switch_id"]))
 
 
 def has_traffic(flow: Json, trace: Json) -> bool:
@@ -239,7 +249,7 @@ def is_excused(history: History, trace: Json) -> bool:
     if verdict["reason"] == "hop_stalled":
         return history.was_starved(parse_time(trace["submit_time"]), parse_time(trace["verdict_time"]))
     if verdict["reason"] == "mark_lost":
-        return has_contested_marks(history, trace)
+        return all(is_contested(history, trace, item) for result in verdict["directions"] for item in [cause, *result.get("uncertainties", [])])
     if verdict["reason"] == "mark_unverified":
         link = "before_hop", cause.get("last_seen_switch_id"), cause.get("switch_id")
         return int(cause["packet_count"]) <= MAX_UNVERIFIED_COUNT and any(
@@ -257,6 +267,7 @@ def check_conclusiveness(history: History) -> Results:
 
     Its deadline must leave ARMING_ALLOWANCE beyond its window. A flow that loses packets may be unsampled_loss, or mark_unverified
     for a few, and a sample of under MIN_THINNED_SAMPLE_COUNT packets may be sample_incomplete if other traces of the flow took the rest.
+    mark_lost is accepted only if each unproven packet has a contested mark.
     """
     first_fault_time = min((entry["start"] for entry in history.entries["fault"]), default=math.inf)
     for trace in history.list_decided_traces():

@@ -25,7 +25,8 @@ REVOCATION_TIMEOUT, REQUEST_TIMEOUT = 3, 32
 MAX_RUNNING_TRACE_COUNT, MAX_TENANT_TRACE_COUNT = 120, 40
 ADMISSION_ARGUMENTS = [f"--max-running-traces={MAX_RUNNING_TRACE_COUNT}", f"--max-running-traces-per-tenant={MAX_TENANT_TRACE_COUNT}"]
 LEAST_ROLES = {
-    **{f"TraceService/{method}": "viewer" for method in ("GetTrace", "ListTraces", "ListIncidents", "GetStatus")},
+    **{f"TraceService/{method}": "viewer" for method in ("GetTrace", "ListTraces", "ListIncidents", "GetStatus", "ListDrops")},
+    "TraceService/CreateTraces": "tracer", "InventoryService/ListSwitchTenants": "viewer",
     "TraceService/CreateTrace": "tracer", "TraceService/CancelTrace": "tracer", "InventoryService/GetVM": "viewer",
     "InventoryService/UpdateInventory": "admin", **{f"AdminService/{method}": "admin" for method in ("ListMembers", "AddMember", "RemoveMember")},
     "EnrolmentService/CreateJoinTokens": "admin",

@@ -113,6 +113,7 @@ class History:
         self.cancelled_ids.update(*(entry["ids"] for entry in self.entries["earlier_traces"]))
         self.flows: dict[str, Json] = {flow["name"]: flow for flow in self.setup["flows"]}
         self.marks = {entry["tag"]: entry["datagrams"] for entry in self.entries["marks"]}
+        self.markless_sends = {entry["tag"]: entry["datagrams"] for entry in self.entries["markless_sends"]}
         self.guest_marks = {entry["tag"]: entry["packets"] for entry in self.entries["guest_marks"]}
         self.guest_packets = {(entry["flow"], entry["direction"]): entry for entry in self.entries["guest_packets"]}
         self.faults = [parse_fault(entry) for entry in self.entries["fault"]]

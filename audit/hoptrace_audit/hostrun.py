@@ -10,11 +10,13 @@ import subprocess
 import tempfile
 import time
 
+from .api import Client
 from .deployment import Deployment
 from .faultrun import FAULT_FREE_DURATION
+from .guards import record_expectation
 from .lab import START_TIMEOUT, wait_until
 from .record import Json, RecordWriter
-from .workload import RequestMix, Workload, record_final_lists
+from .workload import RequestMix, Workload, record_drops, record_final_lists
 
 CLONE_NEWNET = 0x40000000
 HOSTS, CONTROLLER, COLLECTORS = ["host-1", "host-2"], "controller-1", ["collector-1", "collector-2"]
@@ -24,6 +26,7 @@ MIX = RequestMix(packet_caps=(20, 60, 150), mark_rates=(10, 30, 100), deadlines=
 FAULTS = [("host-2", signal.SIGKILL), ("host-1", signal.SIGKILL), ("collector-1", signal.SIGKILL), ("host-1", signal.SIGSTOP), ("host-2", signal.SIGSTOP),
           (CONTROLLER, signal.SIGKILL), ("host-1", signal.SIGTERM), ("host-2", signal.SIGTERM), ("collector-2", signal.SIGSTOP)]
 FULL_SIZE_PING, BULK_TCP = "ping -q -n -M do -s 1422 -i 0.01 10.0.0.2", "iperf3 -c 10.0.0.2 -b 40M -t 3600 -i 0"
+DENIED_PING_COUNT, MAX_DROP_COUNT_DELAY = 100, 5
 LINK_LOSS_PERCENT, RULE_NAME = 30, "sg-audit"
 # The offset of the network ID in a VXLAN datagram, and its length, in bits.
 NETWORK_ID_MATCH = "udp dport 4789 @th,96,24"
@@ -159,6 +162,16 @@ def inject_fault(record: RecordWriter, deployment: Deployment, hosts: HostNetwor
         start_node(deployment, hosts, name)
 
 
+def exercise_drop_history(client: Client, hosts: HostNetwork) -> None:
+    """Without a trace, the denied guest's history counts exactly the packets that the firewall has counted."""
+    source, destination = DENIED.list_guests()
+    hosts.run_script(source, f"{FULL_SIZE_PING} -c {DENIED_PING_COUNT} -W 1 || true")
+    time.sleep(MAX_DROP_COUNT_DELAY)
+    counts = [int(count) for series in record_drops(client, {"vm": destination})["histories"][0].get("series", []) for count in series["packet_counts"]]
+    record_expectation(client.record, f"the drops of {destination}, and the firewall's count", [sum(counts), hosts.read_counts(DENIED)["drop_count"]],
+                       [DENIED_PING_COUNT] * 2)
+
+
 def run_real_hosts(binary_directory: pathlib.Path, directory: pathlib.Path, seed: int) -> None:
     """Moves the calling thread into a new network namespace, so the machine's own network does not change."""
     if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET):
@@ -166,7 +179,7 @@ def run_real_hosts(binary_directory: pathlib.Path, directory: pathlib.Path, seed
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     subprocess.run([binary_directory / "hoptrace", "certs", "init", "--ca-directory", directory / "authority"], check=True, capture_output=True)
     record = RecordWriter(directory / "record.jsonl.gz")
-    record.append("setup", run="real_hosts", flows=[
+    record.append("setup", run="real_hosts", start_time=time.time(), flows=[
         {"name": tenant.name, "path": [{"switch": host} for host in HOSTS], "faults": tenant.faults, "traffic": {"pattern": "steady"}} for tenant in TENANTS])
     with (tempfile.TemporaryDirectory(dir="/dev/shm") as record_directory,
           Deployment(binary_directory, directory / "deployment", directory / "authority", "127.0.0.1") as deployment):
@@ -177,6 +190,7 @@ def run_real_hosts(binary_directory: pathlib.Path, directory: pathlib.Path, seed
         wait_until(lambda: all("serving collectors" in (deployment.directory / f"{host}.log").read_text() for host in HOSTS), START_TIMEOUT, "the agents")
         client = deployment.create_client([CONTROLLER], "admin", record)
         client.update_inventory(build_inventory())
+        exercise_drop_history(client, hosts)
         for tenant in TENANTS:
             source, destination = tenant.list_guests()
             if tenant.client_command == BULK_TCP:
@@ -189,6 +203,8 @@ def run_real_hosts(binary_directory: pathlib.Path, directory: pathlib.Path, seed
                 inject_fault(record, deployment, hosts, name, signal_number)
                 time.sleep(FAULT_INTERVAL)
         record_final_lists(client, workload.trace_ids)
+        for host in HOSTS:
+            record_drops(client, {"switch_id": host})
         for tenant in TENANTS:
             for guest in tenant.list_guests():
                 hosts.run_script(guest, "ip rule add iif lo priority 1 blackhole")

@@ -143,6 +143,11 @@ def generate_idle_flows(seed: int, flow_count: int) -> list[Json]:
     return flows
 
 
+def remove_translation(path: list[Json]) -> None:
+    """Makes each middle hop a router, as an inbound trace needs."""
+    path[1:-1] = [hop if hop["role"] == "router" else {"switch": f"edge-{hop['switch']}", "role": "router"} for hop in path[1:-1]]
+
+
 def generate_ticket_flows(seed: int, flow_count: int) -> list[Json]:
     """Returns flows from and to the outside, inbound traces, wildcards, ICMP, small MTUs, plain VXLAN and VMs that migrate."""
     generator = random.Random(seed)
@@ -150,9 +155,8 @@ def generate_ticket_flows(seed: int, flow_count: int) -> list[Json]:
     for index, flow in enumerate(flows):
         variant, path = TICKET_VARIANTS[index % len(TICKET_VARIANTS)], flow["path"]
         flow["name"] = f"{variant}-{index}"
-        if variant in ("from-outside", "inbound"):  # An inbound trace needs a path without translation.
-            for hop_index, hop in enumerate(path[1:-1], 1):
-                path[hop_index] = hop if hop["role"] == "router" else {"switch": f"edge-{hop['switch']}", "role": "router"}
+        if variant in ("from-outside", "inbound"):
+            remove_translation(path)
             flow["trace"] = {"vm": "destination"}
         if variant in ("from-outside", "to-outside"):
             hop_index = 0 if variant == "from-outside" else len(path) - 1
@@ -175,11 +179,38 @@ def generate_ticket_flows(seed: int, flow_count: int) -> list[Json]:
     return flows
 
 
+SUPPORT_VARIANTS = ("whole-nic", "private-address", "public-address", "vm-and-address")
+# The last stands for the NIC's rules, which deny UDP and allow TCP.
+SUPPORT_FAULT_TEMPLATES: list[list[Json]] = [
+    [], [{"kind": "acl_deny", "rule_id": "120", "rule_group": "sg-audit"}], [{"kind": "exhaust_queue", "queue": "vm_nic", "probability": 0.4, "hop": -1}],
+    [{"kind": "logged_drop", "reason": "no_route", "probability": 0.5}], [{"kind": "link_drop"}], [{"kind": "silent_drop", "probability": 0.3}],
+    [{"kind": "acl_deny", "rule_id": "deny-udp", "probability": 0.5, "is_nic_rule": True}],
+]
+
+
+def generate_support_flows(seed: int, flow_count: int) -> list[Json]:
+    """Returns flows of two connections, TCP and UDP, each with the variant of a ticket that has no five-tuple."""
+    flows = generate_flows(seed, flow_count, SUPPORT_FAULT_TEMPLATES)
+    for index, flow in enumerate(flows):
+        variant, path = SUPPORT_VARIANTS[index % len(SUPPORT_VARIANTS)], flow["path"]
+        flow.update(name=f"{variant}-{index}", variant=variant, trace={"wildcards": ["protocol"]}, lossy_protocols=["tcp", "udp"])
+        flow["traffic"]["source_port_count"] = 2
+        if variant == "public-address":
+            remove_translation(path)
+            path[0] = {"switch": f"gateway-{index % GATEWAY_COUNT}", "role": "gateway"}
+        for fault in flow["faults"]:
+            if fault.get("is_nic_rule"):
+                fault["hop"], flow["lossy_protocols"] = len(path) - 1, ["udp"]
+                path[-1]["acl"] = [{"id": fault["rule_id"], "action": "deny", "protocol": "udp"}, {"id": "allow-all", "action": "allow"}]
+    return flows
+
+
 def build_flow_group(flow: Json) -> Json:
     """Returns flow in the lab's format, which lists the outside in the path, and gives it no hop index."""
     outside = [{"role": "outside"}]
     before, after = (outside * (flow["path"][index]["role"] == "gateway") for index in (0, -1))
-    return {**{key: value for key, value in flow.items() if key != "later_first_hop"}, "path": before + flow["path"] + after}
+    return {**{key: value for key, value in flow.items() if key not in ("later_first_hop", "variant", "lossy_protocols")},
+            "path": before + flow["path"] + after, "faults": [fault for fault in flow["faults"] if not fault.get("is_nic_rule")]}
 
 
 def list_path_switches(flow: Json, direction: str) -> list[list[str]]:

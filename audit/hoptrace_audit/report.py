@@ -4,7 +4,8 @@ import collections
 import pathlib
 from collections.abc import Iterator
 
-from . import checks_api, checks_bulk, checks_explanation, checks_guests, checks_health, checks_list, checks_sample, checks_time, checks_verdict, checks_zone
+from . import (checks_api, checks_bulk, checks_explanation, checks_guests, checks_health, checks_list, checks_sample, checks_support, checks_time,
+               checks_verdict, checks_webhooks, checks_zone)
 from .guestcapture import merge_intervals
 from .history import Check, History
 from .mutations import MUTATIONS_BY_RUN, check_mutations
@@ -19,6 +20,7 @@ COMMON_CHECKS: list[Check] = [
     checks_verdict.check_named_sites, checks_verdict.check_site_evidence, checks_verdict.check_no_loss, checks_sample.check_packet_fates,
     checks_sample.check_sample_size, checks_api.check_lab_health, checks_time.check_deadlines, checks_sample.check_grants,
     checks_explanation.check_outcomes, checks_explanation.check_paths, checks_explanation.check_true_reasons, checks_health.check_early_ends,
+    checks_support.check_customer_lines,
 ]
 WORKLOAD_CHECKS = [*COMMON_CHECKS, checks_list.check_list_filters, checks_api.check_watches, checks_verdict.check_tenant_counters]
 FAULT_CHECKS = [*WORKLOAD_CHECKS, checks_list.check_incidents, checks_sample.check_link_counters, checks_verdict.check_conclusiveness]
@@ -50,8 +52,13 @@ CHECKS_BY_RUN: dict[str, list[Check]] = {
              checks_zone.check_zone_incidents, checks_health.check_unreachable_waits],
     "bulk": [*WORKLOAD_CHECKS, *MARK_CHECKS, checks_api.check_refusals, checks_api.check_expectations, checks_bulk.check_verdict_streams,
              checks_bulk.check_priorities, checks_bulk.check_switch_budgets],
+    "support": [*FAULT_CHECKS, *MARK_CHECKS, *GUEST_CHECKS, checks_api.check_expectations, checks_bulk.check_verdict_streams,
+                checks_support.check_vague_traces, checks_support.check_drop_gaps, checks_support.check_drop_counts, checks_support.check_tenant_views,
+                checks_webhooks.check_webhook_signatures, checks_webhooks.check_webhook_verdicts, checks_webhooks.check_webhook_incidents,
+                checks_webhooks.check_stalled_webhook],
     "real_hosts": [*(check for check in COMMON_CHECKS if check is not checks_api.check_lab_health), checks_list.check_incidents,
-                   checks_verdict.check_conclusiveness, checks_health.check_switch_reasons, checks_guests.check_host_counts],
+                   checks_verdict.check_conclusiveness, checks_health.check_switch_reasons, checks_guests.check_host_counts,
+                   checks_api.check_expectations, checks_support.check_drop_gaps],
     "guards": [checks_api.check_expectations, checks_api.check_refusals, checks_api.check_idempotency, checks_api.check_immutability],
     "wrong_clock": [checks_api.check_durability, checks_api.check_one_verdict, checks_list.check_list_completeness, checks_api.check_lab_health],
     "recovery": [*WORKLOAD_CHECKS, checks_api.check_expectations],

@@ -4,14 +4,17 @@ import collections
 import ipaddress
 import operator
 import pathlib
+from typing import TypeAlias
 
-from .capture import (ETHERNET_HEADER_SIZE, NETWORK_ID_SLICE, OUTER_HEADER_SIZE, PacketKey, decode_compact_mark, decode_mark, decode_packet,
-                      decode_packet_key, decode_tunnel, is_control_message, is_probe, read_packets)
+from .capture import (ETHERNET_HEADER_SIZE, NETWORK_ID_SLICE, OUTER_HEADER_SIZE, PacketKey, decode_mark, decode_packet, decode_packet_key,
+                      decode_trailer, decode_tunnel, is_control_message, is_probe, read_packets)
 from .guestcapture import REPLY_BIT, read_guest_traffic, record_guest_traffic, record_late_packets
 from .record import Json, RecordWriter
 
 # No packet has this source port, so the unmarked packets of a flow with several connections are not followed.
 ANY_PORT = -1
+# The time, the packet ID, the receiver's hop index, the sender, the receiver and the hash of the payload.
+Datagram: TypeAlias = tuple[float, int, int, str, str, int | None]
 
 
 def record_captures(record: RecordWriter, lab_directory: pathlib.Path, status: Json, flows: list[Json]) -> None:
@@ -22,7 +25,9 @@ def record_captures(record: RecordWriter, lab_directory: pathlib.Path, status: J
     switch_ids = {ipaddress.ip_address(address["tunnel"].split(":")[0]).packed: name for name, address in status["switch_addresses"].items()}
     healthy_flows = {(flow["path"][0]["switch"], status["requests"][flow["name"]]["flow"].get("source_port", ANY_PORT)): flow["name"]
                      for flow in flows if all(fault["kind"] == "swap_ids" for fault in flow["faults"])}
-    marks: dict[int, list[tuple[float, int, int, str, str, int | None]]] = collections.defaultdict(list)
+    marks: dict[int, list[Datagram]] = collections.defaultdict(list)
+    # The datagrams of marked packets that have no mark, in the format of marks.
+    markless_sends: dict[int, list[Datagram]] = collections.defaultdict(list)
     marked_keys: dict[int, dict[int, PacketKey]] = collections.defaultdict(dict)
     first_times: dict[int | None, tuple[str, float]] = {}
     sightings: dict[int | None, list[float]] = collections.defaultdict(list)
@@ -48,7 +53,10 @@ def record_captures(record: RecordWriter, lab_directory: pathlib.Path, status: J
             unmarked_count += mark is None and is_probe(frame) and flow_number not in stripped_numbers
             if (flow_number, source) in retransmitters:
                 transmission_counts[decode_packet_key(frame)] += 1
-            decoded = decode_mark(mark) if mark else decode_compact_mark(frame)
+            identity, has_compact_mark = (None if mark else decode_trailer(frame)) or (None, False)
+            decoded = decode_mark(mark) if mark else identity if has_compact_mark else None
+            if identity and identity[0] and not has_compact_mark:
+                markless_sends[identity[0]].append((time, *identity[1:], source, switch_ids[outer[16:20]], payload_hash))
             if decoded and not mark:
                 compact_counts[flows[(flow_number & ~REPLY_BIT) - 1]["name"], bool(decoded[0])] += 1
             if decoded and decoded[0]:
@@ -70,6 +78,8 @@ def record_captures(record: RecordWriter, lab_directory: pathlib.Path, status: J
         record.append("guest_marks", tag=str(tag), packets=[[packet_id, guests.sent[key][0][0], key in guests.received]
                                                             for packet_id, key in marked_keys[tag].items()
                                                             if len(guests.sent.get(key, [])) == 1 and transmission_counts[key] <= 1])
+    for tag, datagrams in markless_sends.items():
+        record.append("markless_sends", tag=str(tag), datagrams=sorted(datagrams, key=operator.itemgetter(0)))
     packets = collections.defaultdict(list)
     for payload_hash, (name, time) in first_times.items():
         packets[name].append([time, len(sightings[payload_hash]), max(sightings[payload_hash]) - time])

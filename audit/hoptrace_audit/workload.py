@@ -3,6 +3,7 @@
 import collections
 import concurrent.futures
 import dataclasses
+import datetime
 import itertools
 import json
 import random
@@ -24,6 +25,7 @@ LISTING_PAGE_SIZE = 37
 OUTCOMES = ("denied", "dropped", "no_loss", "inconclusive")
 READ_INTERVAL = 0.04
 RECENT_TRACE_COUNT = 150
+DROP_PERIOD = 600
 FINISH_TIMEOUT, RULE_RELEASE_TIMEOUT = 100, 20
 RESPONSE_LOSS_PROBABILITY, CANCEL_PROBABILITY, PARALLEL_SUBMIT_PROBABILITY = 0.15, 0.05, 0.1
 
@@ -142,11 +144,11 @@ class Workload:
                 self._client.record.append("health", server=server, start=start, end=time.time(), switches=response.get("unreachable_switches", []))
 
     def _run_lister(self) -> None:
+        vms = [request["vm"] for request in self._requests.values() if "vm" in request]
         while not self._stop.wait(1):
-            filters: Json = random.choice([{}, {"running_only": True}, {"outcome": "dropped"}, {"switch_id": "router-1"},
-                                           {"vm": random.choice(list(self._requests.values()))["vm"]}])
+            filters: Json = random.choice([{}, {"running_only": True}, {"outcome": "dropped"}, {"switch_id": "router-1"}, {"vm": random.choice(vms)}])
             self._client.call(random.choice(self._client.servers), "ListTraces", {"page_size": 10, **filters}, timeout=2)
-            vm = random.choice(list(self._requests.values()))["vm"]
+            vm = random.choice(vms)
             record_listing(self._client, random.choice(self._client.servers), random.choice([
                 {"vm": vm}, {"running_only": True}, {"vm": vm, "running_only": True}, {"vm": vm, "outcome": random.choice(OUTCOMES)},
                 {"switch_id": f"router-{random.randrange(ROUTER_COUNT)}", "outcome": "dropped"}]))
@@ -165,6 +167,16 @@ def record_listing(client: Client, server: str, filters: Json, timeout: float = 
         if not (page_token := response.get("next_page_token")):
             client.record.append("listing", server=server, filters=filters, start=start, end=time.time(), ids=trace_ids)
             return
+
+
+def record_drops(client: Client, request: Json) -> Json:
+    """Records and returns the drop history of the last DROP_PERIOD, which is empty if the call fails."""
+    start = time.time()
+    request = {**request, "since": datetime.datetime.fromtimestamp(start - DROP_PERIOD, datetime.UTC).isoformat()}
+    status, response = client.call(random.choice(client.servers), "ListDrops", request, timeout=8)
+    response = response if status == 200 else {}
+    client.record.append("drops", request=request, start=start, end=time.time(), response=response)
+    return response
 
 
 def export_final_traces(client: Client, trace_ids: Iterable[str]) -> None:
