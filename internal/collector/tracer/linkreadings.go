@@ -12,11 +12,12 @@ import (
 const readOffsetDivisor = 10
 
 // awaitFingerprints keeps the verdict waiting for the answers to the open queries. A watermark from before a query was
-// sent has no answer, whatever its time.
+// sent has no answer, whatever its time. A query that can be answered now shares its request with the fetch: a fetch that is
+// due later would be postponed again by each analysis of an overloaded collector.
 func (k *linkWatcher) awaitFingerprints() {
 	for _, s := range k.sessions {
 		if answerTime, hasOpenQuery := s.epoch.FindAnswerTime(); hasOpenQuery && s.state == pb.ArmState_armed {
-			k.analysis.addPending(&proof.Missing{Result: fact.Result{SwitchID: s.switchID, DueTime: int64(max(answerTime, k.now))}}, true)
+			k.analysis.addPending(&proof.Missing{Result: fact.Result{SwitchID: s.switchID, DueTime: int64(max(answerTime, k.now-timing.driftMargin))}}, true)
 		}
 	}
 }

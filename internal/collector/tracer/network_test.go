@@ -47,6 +47,10 @@ type network struct {
 	reachingNames []string
 	// The tracer is not advanced from pauseStart until pauseEnd.
 	pauseStart, pauseEnd time.Duration
+	// From lateStart on, the tracer is advanced only every advanceInterval, unless that is 0.
+	lateStart, advanceInterval time.Duration
+	// omitsFailures keeps connection failures from the tracer, as while the dial of an unreachable switch is queued.
+	omitsFailures bool
 	// flowEnd, unless it is 0, is when the traffic stops.
 	flowEnd time.Duration
 
@@ -260,8 +264,14 @@ func (n *network) check(err error) {
 
 func (n *network) advance() {
 	if n.now >= n.pauseStart && n.now < n.pauseEnd {
-		n.AfterFunc(n.pauseEnd-n.now, n.advance)
+		if n.advanceInterval == 0 {
+			n.AfterFunc(n.pauseEnd-n.now, n.advance)
+		}
 		return
+	}
+	if n.advanceInterval > 0 && n.now >= n.lateStart {
+		n.pauseStart, n.pauseEnd = n.now, n.now+n.advanceInterval
+		n.AfterFunc(n.advanceInterval, n.advance)
 	}
 	actions := n.tracer.Advance(n.now)
 	if n.tracer.GetAnalysisTime() == n.now && !slices.Contains(n.analysisTimes, n.now) {
@@ -282,6 +292,9 @@ func (n *network) advance() {
 			}
 		}
 		n.AfterFunc(messageDelay, func() {
+			if s.isUnreachable && n.omitsFailures {
+				return
+			}
 			if s.isUnreachable {
 				n.tracer.HandleConnectionFailure(n.now, s.id, errors.New("connection refused"))
 				n.advance()

@@ -7,8 +7,13 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// maxOutageCount bounds the outages in the evidence. The latest are kept.
-const maxOutageCount = 8
+const (
+	// maxOutageCount bounds the outages in the evidence. The latest are kept.
+	maxOutageCount = 8
+	// maxExtensionCount bounds the outages around or after the deadline that postpone the verdict. In an overloaded
+	// collector, each Advance can follow one.
+	maxExtensionCount = 3
+)
 
 // LocalError is a failure of a connection that the collector has caused. It says nothing of the switch.
 type LocalError struct{ error }
@@ -55,13 +60,24 @@ func (t *traceProgress) addOutage(startTime, endTime time.Duration) bool {
 		return false
 	}
 	t.outages = append(t.outages[max(0, len(t.outages)+1-maxOutageCount):], &pb.Interval{Start: int64(startTime), End: int64(endTime)})
-	t.termination.dueTime = max(t.termination.dueTime, t.now+timing.takeoverTime)
+	t.extendDueTime(startTime)
 	t.analysis.noteChange(moderateChange)
 	if a := &t.attachment; a.startTime != unset && startTime < a.endTime {
 		// Outages can overlap.
 		a.endTime, a.outageEndTime = a.endTime+endTime-max(startTime, a.startTime, a.outageEndTime), endTime
 	}
 	return true
+}
+
+// extendDueTime gives the trace timing.takeoverTime to fetch its records after an outage that began at startTime.
+func (t *traceProgress) extendDueTime(startTime time.Duration) {
+	e := &t.termination
+	if t.now+timing.takeoverTime <= e.dueTime || e.extensionCount == maxExtensionCount {
+		return
+	}
+	if e.dueTime = t.now + timing.takeoverTime; startTime > t.deadline-timing.takeoverTime {
+		e.extensionCount++
+	}
 }
 
 // noteStartDelay records t.startDelay as the first outage once an origin has answered. If none does, an earlier start

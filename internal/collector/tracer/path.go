@@ -107,7 +107,12 @@ func (t *Tracer) updateSession(s *session) {
 		// A backlog on the connection or in the collector does not make the switch unreachable.
 		s.backlogTime = max(s.backlogTime, t.config.GetBacklogTime(s.switchID))
 	}
-	if state := s.deriveState(t.now); state != s.state {
+	state := s.deriveState(t.now)
+	if state != pb.ArmState_released && s.unansweredSince != unset && t.now-s.unansweredSince >= timing.answerTimeout && t.path.getSharedOutage(s) > 0 {
+		// No backlog holds the reply of a switch that no collector reaches. Its dial may be queued, and report no failure for long.
+		state = pb.ArmState_unreachable
+	}
+	if state != s.state {
 		s.state, s.stateTime = state, t.now
 		t.analysis.noteChange(t.analyzer.classifyStateChange(s))
 	}

@@ -81,7 +81,7 @@ func (a *evidenceAnalyzer) requestProof(s *session, dueTime time.Duration) {
 	if !s.needsWatermarks() || s.status.GetState() != pb.ArmState_armed {
 		s.requestStatus(dueTime + timing.driftMargin)
 		s.requests.isAwaited = s.requests.isAwaited || (dueTime < a.now && !s.hasAnswered(dueTime))
-	} else if !s.hasWatermark(dueTime) {
+	} else if !s.hasWatermark(dueTime) || len(s.epoch.ListOpenQueries()) > 0 {
 		s.requestWatermark(a.now, dueTime+timing.driftMargin, true)
 	}
 }

@@ -18,6 +18,8 @@ const dueDelayDivisor = 7
 type terminationState struct {
 	// dueTime is when the verdict is written at the latest.
 	dueTime time.Duration
+	// extensionCount is the number of outages that count against maxExtensionCount.
+	extensionCount int
 	// stopCause is why the collector ended marking at stopTime.
 	stopCause pb.EndCause
 	stopTime  time.Duration
