@@ -160,3 +160,60 @@ func TestSwitchOfAReturnedZoneIsDownOnlyAfterANewFailure(t *testing.T) {
 		t.Error("mayHaveReturned = true after a new failure")
 	}
 }
+
+// newReturnedSwitch returns a fleet without zones whose dead switches are down and dialled every 20 s. The one that has failed
+// last has returned, and its next dial is at the end of the queue.
+func newReturnedSwitch(t *testing.T) (f *testFleet, switchID string) {
+	const deadCount, ownerCount = 200, 100
+	f = newTestFleet(t, deadCount, ownerCount)
+	clear(f.directory.Zones)
+	f.traceSwitches(0, deadCount)
+	f.runSeconds(100)
+	switchID = formatDeadID(0)
+	for candidateID, failure := range f.reachability.failures {
+		if failure.lastTime > f.reachability.failures[switchID].lastTime {
+			switchID = candidateID
+		}
+	}
+	f.addAgent(switchID)
+	f.runSeconds(1)
+	f.reachability.probe(switchID)
+	f.runSeconds(1)
+	if _, isDown := f.GetOutage(switchID); !isDown || !f.links[switchID].awaitsRedial {
+		t.Fatalf("isDown = %t and awaitsRedial = %t, expected both", isDown, f.links[switchID].awaitsRedial)
+	}
+	return f, switchID
+}
+
+// traceFrom starts traceCount traces from switchID, with tags from firstAddedTag on.
+func (f *testFleet) traceFrom(switchID string, traceCount int, isBatch bool) {
+	for tag := range uint64(traceCount) {
+		f.controller.send(&pb.ControllerMessage{Assignments: []*pb.Assignment{newChangedAssignment(firstAddedTag+tag, 1, nil, f.now, func(plan *pb.TracePlan) {
+			plan.IsBatch, plan.Origins[0].SwitchId = isBatch, switchID
+		})}})
+	}
+}
+
+const firstAddedTag = 10000
+
+func TestSwitchWithoutAZoneIsDownForATraceOnlyAfterAnAttempt(t *testing.T) {
+	f, switchID := newReturnedSwitch(t)
+	f.traceFrom(switchID, 1, true)
+	f.runSeconds(25)
+	if pending := f.traces[firstAddedTag].driver.pending; pending != nil && pending.update.GetVerdict() != nil {
+		t.Errorf("verdict = %v, expected none for a switch that has returned", pending.update.GetVerdict())
+	}
+	if f.agents[switchID].dialCount == 0 {
+		t.Error("the switch was not dialled")
+	}
+}
+
+func TestQueuedDialIsPromotedByAnInteractiveTraceOrByManyTraces(t *testing.T) {
+	for isBatch, traceCount := range map[bool]int{false: 1, true: minPriorityDriverCount} {
+		f, switchID := newReturnedSwitch(t)
+		f.traceFrom(switchID, traceCount, isBatch)
+		if f.runSeconds(1); f.agents[switchID].dialCount != 1 {
+			t.Errorf("%d traces, batch %t: %d dials within 1 s, expected 1", traceCount, isBatch, f.agents[switchID].dialCount)
+		}
+	}
+}

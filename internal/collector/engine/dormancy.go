@@ -61,5 +61,5 @@ func (d *driver) getOutage(switchID string) (duration time.Duration, isDown bool
 	if d.dormancy.isShed && duration > 0 {
 		isDown = isDown || max(duration, time.Duration(d.engine.reachability.findZoneOutage(switchID).GetDuration())) >= shedOutage
 	}
-	return duration, isDown
+	return duration, isDown && !d.engine.redials.lacksAttempt(switchID, d.startTime)
 }

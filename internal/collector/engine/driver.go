@@ -23,7 +23,8 @@ type driver struct {
 	trace  *assignedTrace
 	tag    mark.Tag
 	// isBatch is the class of the trace.
-	isBatch bool
+	isBatch   bool
+	startTime time.Duration
 	// isFollowingPath is that of the tracer after its latest advance.
 	isFollowingPath bool
 
@@ -71,7 +72,7 @@ type timedEvent struct {
 
 func startDriver(e *Engine, trace *assignedTrace) *driver {
 	grants := grantRelay{}
-	d := &driver{engine: e, trace: trace, tag: mark.Tag(trace.plan.GetTag()), isBatch: trace.plan.GetIsBatch(), grants: grants}
+	d := &driver{engine: e, trace: trace, tag: mark.Tag(trace.plan.GetTag()), isBatch: trace.plan.GetIsBatch(), startTime: e.config.Now(), grants: grants}
 	d.tracer = tracer.New(e.config.Now(), tracer.Config{
 		Plan: trace.plan, State: trace.state, Version: trace.version, DriverID: e.config.NewID() | 1, SubmitTime: trace.submitTime,
 		IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, GetAllowance: e.getAllowance, GetOutage: d.getOutage,

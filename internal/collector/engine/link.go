@@ -97,8 +97,8 @@ type link struct {
 	// connection is nil while the link is down.
 	connection Connection
 	isDialing  bool
-	// awaitsRedial is set while the link is in the engine's redialQueue.
-	awaitsRedial bool
+	// awaitsRedial is set while the link is in the engine's redialQueue, and hasRedialPriority if it is ahead of the batch class there.
+	awaitsRedial, hasRedialPriority bool
 	// A dial that began at dialTime counts as a failure at dialDeadline, and again after each DialTimeout.
 	dialTime, dialDeadline time.Duration
 	// queue has the requests of interactive traces first, because the agent handles those of a message in order.
@@ -194,6 +194,7 @@ func (e *Engine) getBacklogTime(switchID string) time.Duration {
 func (l *link) enqueue(d *driver, message *pb.CollectorMessage) {
 	l.drivers[d.tag], l.requesterTags[d.tag] = d, true
 	l.queue.Push(message, d.isBatch)
+	l.engine.redials.promote(l, d)
 	l.engine.loop.changedLinks.add(l)
 }
 

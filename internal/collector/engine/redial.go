@@ -15,6 +15,10 @@ const (
 	maxRedialRate = 1000
 	// A collector may use its share of redialBurstTime at once.
 	redialBurstTime = time.Second
+	// A switch that minPriorityDriverCount traces use is dialled like one of an interactive trace, unless its zone has failed.
+	minPriorityDriverCount = 64
+	// A dial has had no chance to succeed before minDialTime.
+	minDialTime = time.Second
 )
 
 // redialQueue paces the dials to failed switches. Those of interactive traces go first, and the others in turn.
@@ -48,10 +52,31 @@ func (q *redialQueue) admit(l *link) bool {
 	if !q.engine.reachability.isSuspected(l.switchID) || q.waiting.Len() == 0 && q.takeTurn() {
 		return true
 	}
-	l.awaitsRedial = true
-	q.waiting.Push(l, !l.hasDriver(func(d *driver) bool { return !d.isBatch }))
+	l.awaitsRedial, l.hasRedialPriority = true, q.isWidelyAwaited(l) || l.hasDriver(func(d *driver) bool { return !d.isBatch })
+	q.waiting.Push(l, !l.hasRedialPriority)
 	q.engine.loop.setTimer(q.timer, q.nextTime)
 	return false
+}
+
+func (q *redialQueue) isWidelyAwaited(l *link) bool {
+	return len(l.drivers) >= minPriorityDriverCount && !q.engine.reachability.isInFailedZone(l.switchID)
+}
+
+// promote moves l ahead of the batch class if it awaits its dial, and a request of d calls for that.
+func (q *redialQueue) promote(l *link, d *driver) {
+	if l.awaitsRedial && !l.hasRedialPriority && (!d.isBatch || q.isWidelyAwaited(l)) {
+		l.hasRedialPriority = true
+		q.waiting.Push(l, false)
+	}
+}
+
+// lacksAttempt reports whether switchID may have returned unnoticed: its dial has been queued since before startTime, and no
+// probe of its zone stands for it.
+func (q *redialQueue) lacksAttempt(switchID string, startTime time.Duration) bool {
+	r := q.engine.reachability
+	l, f := q.engine.links[switchID], r.failures[switchID]
+	return l != nil && (l.awaitsRedial || l.isDialing && q.engine.config.Now() < l.dialTime+minDialTime) &&
+		(f == nil || f.lastTime < startTime) && r.findZoneOutage(switchID).GetDuration() == 0
 }
 
 func (q *redialQueue) startDials() {
