@@ -44,7 +44,7 @@ Twenty traces of a real cluster were read on the command line, and nine of them,
 | Loss in both directions | A next step for one of them | One for each |
 | No loss in both directions | "NO LOSS Forward: no loss: ... Reply: no loss: ..." | The outcome once |
 
-`tickets` and `cases` run only by hand, so `TestEveryInterfaceAnswersEachKindOfTicket` now takes seven kinds of ticket through the API, the command line and the page.
+`tickets` and `cases` run only outside CI, so `TestEveryInterfaceAnswersEachKindOfTicket` now takes seven kinds of ticket through the API, the command line and the page.
 
 244 altered copies of inventory, batch and scenario files gave the same result, the altered text as typed, or an error with its line and cause. An unknown column is
 refused on purpose. So is a `packet_cap` of `10.0`, which a data frame writes for a column with empty cells.

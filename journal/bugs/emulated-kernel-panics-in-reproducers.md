@@ -8,6 +8,6 @@
 
 **Fix.** One such socket stays open from the start, here and in the OVN test. After that panic from any other patch, the machine boots again, as the OVN test's does.
 
-**Test.** That loop, run by hand.
+**Test.** That loop, run outside CI.
 
 **Cost.** None.

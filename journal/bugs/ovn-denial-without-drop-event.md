@@ -1,6 +1,6 @@
 # On OVN, an ACL that rejects or logs was never named
 
-**Found by** an independent, model-run test of the connectors, as a lead about flooded flows.
+**Found by** an independent, model-run test of the connectors, as a suspicion about flooded flows.
 
 **How it showed.** Every such denial gave `records_incomplete`, or `delivered_elsewhere` in a flood. So did a plain drop at a VM with a remote mirror.
 
@@ -13,7 +13,7 @@ A meter's drop is simulated too, because it may be only that of an ACL's log. OV
 
 **Cost.** Such a denial is recorded after 4 s. The module `openvswitch` cannot be unloaded while the tracepoints are attached.
 
-**Wrong guesses.** The lead also named a flood to a port that is down or has a small MTU. Both had their reasons, with and without connection tracking.
+**Wrong guesses.** That test's report also named a flood to a port that is down or has a small MTU. Both had their reasons, with and without connection tracking.
 A first version missed the flood with connection tracking: it compared the packet's zone only with that of the simulation's last copy.
 
 **Still open.** A mirror to a local interface that is not a listed port cannot be told from a delivery: `TestDropIsUnprovenIfACopyLeftByAnUnlistedInterface`.
