@@ -94,7 +94,7 @@ func (s *Store) openInventory(ctx context.Context, head *inventoryHead) (*Invent
 	}, nil
 }
 
-// SetClusterClock makes getTime, in place of the local clock, date the changes of owners in the inventory.
+// SetClusterClock makes getTime, in place of the local clock, date the changes of owners in the inventory and the reservations of tags.
 func (s *Store) SetClusterClock(getTime func() time.Time) { s.clusterClock.Store(&getTime) }
 
 func (s *Store) getClusterTime() time.Time {

@@ -26,9 +26,8 @@ const (
 // ReservedTag is a tag that no other trace has had or will have.
 type ReservedTag struct {
 	Tag mark.Tag
-	// Time is during the call of ReserveTag. It is not before the reservation of its block returned, and otherwise at most
-	// tagBlockLifetime after that was sent. Tags are therefore in the order of these times, within that lifetime or the
-	// lag of a controller's member, however long a write takes.
+	// Time is during the call of ReserveTag, and within tagBlockLifetime after the orderTime of its block. Tags are
+	// therefore in the order of these times within that lifetime, however long a write or its reply takes.
 	Time time.Time
 	// space is the value of layout.TagSpaceKey under which Tag was reserved.
 	space string
@@ -58,8 +57,11 @@ type tagBlock struct {
 	space    string
 	base     mark.Tag
 	idSuffix traceid.Suffix
-	// The block serves the calls that began until expiryTime, which is not before returnTime.
-	returnTime, expiryTime time.Time
+	// orderTime is the latest time at which this reservation, or one of lower tags, was sent. It is therefore in the
+	// order of the tags, which neither the time of a request nor that of its reply is.
+	orderTime time.Time
+	// The block serves the calls that began until expiryTime, which is not before orderTime.
+	expiryTime time.Time
 }
 
 // tagAllocator hands out a block of tags.
@@ -94,7 +96,7 @@ func (s *Store) ReserveTag(ctx context.Context) (ReservedTag, error) {
 		s.tags.prefetchRequests <- block.free.End
 	}
 	block.free.Start++
-	return ReservedTag{Tag: block.free.Start - 1, Time: getLaterTime(callTime, block.returnTime), space: block.space, base: block.base, idSuffix: block.idSuffix}, nil
+	return ReservedTag{Tag: block.free.Start - 1, Time: getLaterTime(callTime, block.orderTime), space: block.space, base: block.base, idSuffix: block.idSuffix}, nil
 }
 
 func (s *Store) runTagPrefetches(ctx context.Context) {
@@ -119,14 +121,15 @@ func (s *Store) runTagPrefetches(ctx context.Context) {
 	}
 }
 
-// incrementTagCounter returns the responses to its put and to layout.NewTagRangeReads. If the store may have been rolled
-// back, it first skips the tags that the lost traces can have.
-func (s *Store) incrementTagCounter(ctx context.Context) (*clientv3.TxnResponse, error) {
+// incrementTagCounter returns the responses to its put, to layout.NewTagRangeReads, and to an update and a read of
+// layout.TagTimeKey. If the store may have been rolled back, it first skips the tags that the lost traces can have.
+func (s *Store) incrementTagCounter(ctx context.Context, sendTime time.Time) (*clientv3.TxnResponse, error) {
 	for {
 		rollbackCount := s.CountPossibleRollbacks()
 		needsSkip := rollbackCount > s.tags.rollbackCount.Load()
 		// The put increments the key's version. Unlike a compare-and-swap it cannot conflict, and a repeat only skips tags.
-		response, err := s.Transact(ctx, kv.InteractiveWrite, append([]clientv3.Op{clientv3.OpPut(layout.TagCounterKey, "")}, layout.NewTagRangeReads()...)...)
+		operations := append([]clientv3.Op{clientv3.OpPut(layout.TagCounterKey, "")}, layout.NewTagRangeReads()...)
+		response, err := s.Transact(ctx, kv.InteractiveWrite, append(operations, layout.NewTagTimeUpdate(sendTime), clientv3.OpGet(layout.TagTimeKey))...)
 		if err != nil {
 			return nil, err
 		}
@@ -146,8 +149,8 @@ func (s *Store) incrementTagCounter(ctx context.Context) (*clientv3.TxnResponse,
 }
 
 func (s *Store) reserveBlock(ctx context.Context) (tagBlock, error) {
-	startTime := time.Now()
-	response, err := s.incrementTagCounter(ctx)
+	startTime, clusterStartTime := time.Now(), s.getClusterTime()
+	response, err := s.incrementTagCounter(ctx, clusterStartTime)
 	if err != nil {
 		return tagBlock{}, fmt.Errorf("reserve tags: %w", err)
 	}
@@ -155,13 +158,16 @@ func (s *Store) reserveBlock(ctx context.Context) (tagBlock, error) {
 	if err != nil {
 		return tagBlock{}, err
 	}
-	used, returnTime := ranges.GetCurrent(), time.Now()
+	used := ranges.GetCurrent()
 	if used.End > mark.MaxTag {
 		return tagBlock{}, fmt.Errorf("the tag counter is %d, above the maximum %d", used.End, mark.MaxTag)
 	}
+	// The bounds keep the time within this call if a clock has been wrong.
+	latestSendTime := layout.DecodeTagTime(kv.GetValue(response.Responses[5]))
+	orderTime := startTime.Add(min(max(latestSendTime.Sub(clusterStartTime), 0), time.Since(startTime)))
 	return tagBlock{
 		free: layout.TagRange{Start: used.End - layout.TagBlockSize, End: used.End}, space: string(kv.GetValue(response.Responses[1])),
-		base: used.Start, idSuffix: used.IDSuffix, returnTime: returnTime, expiryTime: getLaterTime(returnTime, startTime.Add(tagBlockLifetime)),
+		base: used.Start, idSuffix: used.IDSuffix, orderTime: orderTime, expiryTime: getLaterTime(orderTime, startTime.Add(tagBlockLifetime)),
 	}, nil
 }
 

@@ -30,6 +30,8 @@ const (
 	TagSpaceKey = "hoptrace/tag-space"
 	// Empty. Its etcd version is the number of tag blocks that have been reserved.
 	TagCounterKey = "hoptrace/tag-counter"
+	// See NewTagTimeUpdate.
+	TagTimeKey = "hoptrace/tag-time"
 	// See TagSkip.Encode.
 	TagSkipKey = "hoptrace/tag-skip"
 	// Milliseconds; see store.RetentionClock.

@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -43,6 +44,22 @@ type TagRanges []TagRange
 // NewTagRangeReads returns the reads whose responses DecodeTagRanges takes.
 func NewTagRangeReads(options ...clientv3.OpOption) []clientv3.Op {
 	return []clientv3.Op{clientv3.OpGet(TagSpaceKey, options...), clientv3.OpGet(TagCounterKey, options...), clientv3.OpGet(TagSkipKey, options...)}
+}
+
+// NewTagTimeUpdate returns the operation that leaves the later of its value and sendTime in TagTimeKey, in microseconds
+// since 1970. It replaces a value that is a minute ahead, which comes from a wrong clock.
+func NewTagTimeUpdate(sendTime time.Time) clientv3.Op {
+	value, limit := EncodeUint64(uint64(sendTime.UnixMicro())), EncodeUint64(uint64(sendTime.Add(time.Minute).UnixMicro()))
+	isLater := []clientv3.Cmp{clientv3.Compare(clientv3.Value(TagTimeKey), ">", value), clientv3.Compare(clientv3.Value(TagTimeKey), "<", limit)}
+	return clientv3.OpTxn(isLater, nil, []clientv3.Op{clientv3.OpPut(TagTimeKey, value)})
+}
+
+// DecodeTagTime returns the time in a value of TagTimeKey, or the zero time if the value is lost.
+func DecodeTagTime(value []byte) time.Time {
+	if string(value) == LostValue || len(value) != 8 {
+		return time.Time{}
+	}
+	return time.UnixMicro(int64(binary.BigEndian.Uint64(value)))
 }
 
 // DecodeTagRanges decodes the responses to NewTagRangeReads.
