@@ -37,7 +37,7 @@ func formatRuleName(drop *pb.Drop) string {
 // formatShortRuleName leaves out the details of a name, which follow a comma.
 func formatShortRuleName(drop *pb.Drop) string {
 	name, _, _ := strings.Cut(formatRuleName(drop), ",")
-	return truncateWords(name, maxNameWordCount)
+	return truncateWords(name, maxRuleNameWordCount)
 }
 
 func describeRule(drop *pb.Drop) string {

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// maxLeadWordCount bounds each line of a lead, and maxNameWordCount the name of a rule or a group in it.
+	// maxLeadWordCount bounds each line of a lead, and maxNameWordCount the name of a group in it.
 	maxLeadWordCount, maxNameWordCount = 25, 9
+	// maxRuleNameWordCount is the length of "the nftables rule with handle H in chain FAMILY TABLE CHAIN".
+	maxRuleNameWordCount = 11
 	// omissionNotice ends a line that has no space for one of its sentences.
 	omissionNotice = "See the details."
 )

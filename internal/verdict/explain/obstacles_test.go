@@ -46,6 +46,13 @@ func TestRuleIsNamedAsItsOwnersToolDoes(t *testing.T) {
 	checkText(t, FormatSummary(trace)+FormatNextStep(trace)+FormatFinding(trace), "rule 2", false)
 }
 
+func TestLeadHasTheTableAndChainOfAnNftablesRule(t *testing.T) {
+	const name = "the nftables rule with handle 2 in chain bridge firewall forward"
+	lead := FormatLead(buildDeniedTrace(&pb.Drop{RuleId: "2", RuleName: name + `, with the comment "no ping"`}))
+	checkText(t, lead.GetWhere(), "refused by "+name+".", true)
+	checkText(t, lead.GetAction(), "change "+name+", which hv1 enforces.", true)
+}
+
 func TestOnlyDiscardedRecordsAskForALowerRate(t *testing.T) {
 	for _, detail := range []string{proof.DiscardedRecordsDetail, proof.UnknownOutcomeDetail, proof.UnobservedPathDetail, ""} {
 		cause := &pb.Uncertainty{Reason: pb.InconclusiveReason_records_incomplete, SwitchId: "hv1", Detail: detail}
