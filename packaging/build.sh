@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # Builds release archives, Debian packages and SHA256SUMS in dist/.
 # Usage: packaging/build.sh [VERSION]
+# VERSION defaults to the first release in CHANGELOG.md. Give one such as 1.3.0-dev.1 for a build between releases.
 # ARCHITECTURES selects the targets (default: "amd64 arm64").
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-VERSION=${1:-0.0.0-dev.$(git rev-list --count HEAD).g$(git rev-parse --short HEAD)}
+VERSION=${1:-$(awk '/^## / { print $2; exit }' CHANGELOG.md)}
 VERSION=${VERSION#v}
 if [[ ! $VERSION =~ ^[0-9]+\.[0-9]+\.[0-9]+(-[0-9A-Za-z.]+)?$ ]]; then
   echo "VERSION is '$VERSION', expected a semantic version such as 1.2.0 or 1.2.0-rc.1" >&2
@@ -28,6 +29,7 @@ for architecture in ${ARCHITECTURES:-amd64 arm64}; do
   CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go build -trimpath -o "$release_directory/bin/" \
     -ldflags "-s -w -X github.com/curiocloud/hoptrace/internal/version.release=v$VERSION" ./cmd/hoptrace ./cmd/hoptrace-lab
   cp -r README.md CHANGELOG.md CONTRIBUTING.md SECURITY.md docs scenarios packaging/{config,debian,systemd} "$release_directory"
+  rm "$release_directory"/scenarios/*.go
   # The manual links to the protocol definitions. Its links to other files of the repository become text.
   sed --regexp-extended --in-place 's,\[([^]]+)\]\((\.\./)?((journal|scenarios|internal|reproducers)/[^)#]*)[^)]*\),\1 (`\3` in the repository),g' \
     "$release_directory"/*.md "$release_directory"/docs/*.md

@@ -8,7 +8,6 @@ store-address: ":7379"
 peer-listen-address: ":7380"
 metrics-address: "127.0.0.1:7480" # No TLS and no authentication.
 
-# Form the cluster once with `hoptrace cluster init`.
 initial-cluster:
   ctl-1: ctl-1.example.net:7380
   ctl-2: ctl-2.example.net:7380

@@ -9,12 +9,13 @@ description: |
   On-demand tracer for packet loss in overlay networks
   hoptrace names the virtual switch, router, link or rule that drops one
   tenant's traffic. This package has the controller, the collector, the
-  command-line client and the lab.
+  agents, the command-line client and the lab.
 depends: [passwd]
 umask: 0o022
 contents:
   - {src: bin/*, dst: /usr/bin/}
   - {src: systemd/*, dst: /usr/lib/systemd/system/}
+  # A change to one of these files, even of a comment, makes dpkg stop and ask on each machine that has edited it.
   - {src: config/*, dst: /etc/hoptrace/, type: config|noreplace}
   - {src: alerts.yaml, dst: /usr/share/hoptrace/alerts.yaml}
   - {src: dashboard.json, dst: /usr/share/hoptrace/dashboard.json}
