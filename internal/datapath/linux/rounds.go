@@ -112,9 +112,11 @@ func (d *datapath) takeSettledVisits(completeTime time.Duration) (unsent []*visi
 	defer d.visitMutex.Unlock()
 	d.completeTime = completeTime
 	earliestArrivals = d.releaseSends()
+	attachTime := time.Duration(d.tracepoints.attachTime.Load())
 	for key, v := range d.visits {
 		switch tag := v.tag; {
-		case v.isSettled(completeTime):
+		// A copy from before the tracepoints seems to stay queued. With the compact mark it would delay the watermarks of all traces.
+		case v.isSettled(completeTime), v.hasQueuedCopy() && v.packet.Time < attachTime:
 			if delete(d.visits, key); v.isForeign || (v.logged.IsLogged() && (!v.hasLeft() || len(v.drops) > 0 || v.hasUnknownSource || v.hasOVNCopies || len(v.downIndexes) > 0)) {
 				unsent = append(unsent, v)
 			}

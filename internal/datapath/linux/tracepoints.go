@@ -2,6 +2,7 @@ package linux
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/curiocloud/hoptrace/agent"
 )
@@ -10,6 +11,9 @@ import (
 // host. That matters with --arm-ahead=false, which has no standing rule. It is not the default, because each trace then
 // waits for its hops to be armed; use it where the packet rate matters more. See journal/linux-agent.md.
 type tracepointUse struct {
+	// attachTime is that of the latest attachment, on the datapath's clock. The send of an earlier packet may have had no event.
+	attachTime atomic.Int64
+
 	mutex     sync.Mutex // Guards the fields below, and the attachment.
 	ruleCount int
 	// isObserving is set while they are attached and each event from before that has been handled.
@@ -24,6 +28,9 @@ func (d *datapath) acquireTracepoints(done func(error)) {
 	err, isObserving := d.hooks.AttachTracepoints(), use.isObserving
 	if err == nil {
 		use.ruleCount++
+	}
+	if !isObserving {
+		use.attachTime.Store(int64(d.clock.Now()))
 	}
 	if use.mutex.Unlock(); err != nil || isObserving {
 		done(err)
