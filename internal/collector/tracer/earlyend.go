@@ -27,6 +27,8 @@ type pathEnd struct {
 	// uncheckedCount vanished on a link whose counts do not yet tell lost packets from lost marks.
 	provenCount, unobservableCount, uncheckedCount, packetCount int
 	firstTime, lastTime                                         time.Duration
+	// downID is the switch that is down, if packets went to one.
+	downID string
 }
 
 // sampleEnds is how the packets of one direction have ended so far.
@@ -57,9 +59,10 @@ func (t *traceProgress) listPathEnds(analysis *proof.Analysis, sample *proof.Sam
 		case group.State == pb.Fate_lost ||
 			(group.AwaitsOtherReceivers() && !slices.Contains(analysis.Evidence.GetProbeCongestedSwitchIds(), group.Site.SwitchID)):
 			end.provenCount = group.Count
-		case group.Missing.GetReason() == pb.InconclusiveReason_mark_lost ||
-			(group.IsPending() && t.openSession(group.Missing.SwitchID).isDown && !t.mayBeDelivered(sample.Direction, end.firstTime)):
+		case group.Missing.GetReason() == pb.InconclusiveReason_mark_lost:
 			end.unobservableCount = group.Count
+		case group.IsPending() && t.endsAtDownSwitch(sample.Direction, group.Missing.SwitchID, end.firstTime):
+			end.unobservableCount, end.downID = group.Count, group.Missing.SwitchID
 		case group.HasVanished():
 			if group.Steps[len(group.Steps)-1].GetMarkCheck() == pb.MarkCheck_marks_unchecked {
 				end.uncheckedCount = group.Count
@@ -75,6 +78,16 @@ func (t *traceProgress) listPathEnds(analysis *proof.Analysis, sample *proof.Sam
 		result.add(end)
 	}
 	return result
+}
+
+// endsAtDownSwitch reports whether switchID is down, and nothing suggests that a packet from markTime that was sent to it got further.
+func (t *traceProgress) endsAtDownSwitch(direction pb.Direction, switchID string, markTime time.Duration) bool {
+	return t.openSession(switchID).isDown && !t.mayBeDelivered(direction, markTime) && !t.hasAddressHolder(switchID)
+}
+
+// hasAddressHolder reports whether the echoes of a sender show that a standby has the address of switchID.
+func (t *traceProgress) hasAddressHolder(switchID string) bool {
+	return t.hasSession(func(sender *session) bool { return sender.findAddressHolder(switchID) != switchID })
 }
 
 // mayBeDelivered reports whether a last hop may hold the record of the delivery of a packet from markTime. A switch that is
@@ -106,12 +119,17 @@ type earlyEnd struct {
 	cause pb.EndCause
 	// isImmediate is set if the sample need not grow large enough to show a second site.
 	isImmediate bool
+	// downID, unless it is empty, is the switch at which the packets of direction end from markTime on. Statuses can refute
+	// that before the next analysis.
+	downID    string
+	direction pb.Direction
+	markTime  time.Duration
 }
 
 // findEarlyEnd returns the zero earlyEnd if marking must go on.
 func (t *traceProgress) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) {
 	if hasMarkedLoss(analysis.Evidence) {
-		return earlyEnd{pb.EndCause_path_unobservable, true}
+		return earlyEnd{cause: pb.EndCause_path_unobservable, isImmediate: true}
 	}
 	isLossExplained, roundTime := true, t.loss.roundTime
 	if t.phase != marking { // The rounds were those of an earlier owner.
@@ -139,18 +157,20 @@ func (t *traceProgress) findEarlyEnd(analysis *proof.Analysis) (found earlyEnd) 
 				cause = pb.EndCause_total_loss
 			}
 			if isTotal && end.packetCount >= minSparseLossCount && roundTime >= end.firstTime+timing.sparseLossTime {
-				return earlyEnd{cause, true}
+				return earlyEnd{cause: cause, isImmediate: true}
 			}
 			// A trace that waits for loss has its answer once the loss that it proved is over, or has taken its spare marks.
 			if end.provenCount > 0 && t.isWaitingForLoss() && t.now >= end.firstTime+timing.lastingLossTime {
 				if !isTotal {
 					cause = pb.EndCause_awaited_loss
 				}
-				return earlyEnd{cause, true}
+				return earlyEnd{cause: cause, isImmediate: true}
 			}
 			hasLasted := end.lastTime-end.firstTime >= timing.lastingLossTime || t.openSession(end.site.SwitchID).isDown
 			if hasLasted && end.lastTime >= ends.lastMarkTime-t.getTransitBound()-timing.recentLossTime && found.cause != pb.EndCause_lasting_loss {
-				found.cause = cause
+				if found = (earlyEnd{cause: cause}); cause == pb.EndCause_path_unobservable {
+					found.downID, found.direction, found.markTime = end.downID, sample.Direction, end.firstTime
+				}
 			}
 			lastsUntilPause := isPauseDue && end.site.Kind == pb.SiteKind_before_hop && end.lastTime >= ends.lastMarkTime-t.computeMarkingTime(recentMarkCount)
 			if lastsUntilPause && found.cause == pb.EndCause_end_cause_unspecified {
@@ -176,7 +196,7 @@ func hasMarkedLoss(summary *pb.Evidence) bool {
 
 // endEarly stops marking if the analysis has found the answer and each direction has enough marks.
 func (p *earlyEndPolicy) endEarly() {
-	if p.analysis.earlyEnd.cause == pb.EndCause_end_cause_unspecified {
+	if end := &p.analysis.earlyEnd; end.cause == pb.EndCause_end_cause_unspecified || end.downID != "" && !p.endsAtDownSwitch(end.direction, end.downID, end.markTime) {
 		return
 	}
 	isSufficient := !p.isFollowingOrigins()

@@ -215,3 +215,26 @@ func TestQueryToAStandbyThatHasStoppedDoesNotLastUntilTheDeadline(t *testing.T) 
 		t.Errorf("wait = %s, expected at most 100 s", wait)
 	}
 }
+
+// The second trace makes b known to be down. The first marks seem to end there, until the first echo is answered.
+func TestHealthyTraceDoesNotEndAtADownSwitchWhoseStandbyForwards(t *testing.T) {
+	for seed := range 20 {
+		result, _ := runScript(t, fmt.Sprint("settings seed=", seed)+` arm_ahead arming_delay.p50=1.5s arming_delay.p99=5s record_delay.p50=200ms record_delay.p99=2s agent_delay=30ms
+flow reply packets_per_second=40
+ stage switch_ids=a link=vxlan
+ stage switch_ids=r link=vxlan
+ stage switch_ids=b standby_id=standby link=vxlan
+ stage switch_ids=d link=vxlan
+ stage switch_ids=e link=vxlan
+ stage switch_ids=c
+trace tag=1 submit_time=100s packet_cap=300 marks_per_second=30 window=1m deadline=5m trace_replies hint_switch_ids=c
+trace tag=2 submit_time=5s packet_cap=10 marks_per_second=30 window=1m deadline=5m hint_switch_ids=c
+tracer-fault switches=b id=dead kind=stop_switch
+network-fault switch_id=r on_link kind=takeover next_hop=b receiver=standby id=move
+network-fault switch_id=d on_link kind=takeover next_hop=b receiver=standby id=move-replies
+`)
+		if result.GetOutcome() != pb.Outcome_no_loss {
+			t.Errorf("seed %d: outcome = %s with the end cause %s, expected no_loss", seed, result.GetOutcome(), result.GetEndCause())
+		}
+	}
+}
