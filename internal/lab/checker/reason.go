@@ -100,10 +100,21 @@ func (c *traceCheck) blamesOutageOnSwitch(reason pb.InconclusiveReason, hop *hop
 			!hop.hadPendingRule(dueTime, c.readableTime) && !hop.wasStoppedUnarmed() && (!c.run.ArmAhead || hop.isArmed(c.submitTime, dueTime)) && !c.missedPacket(hop)
 	case pb.InconclusiveReason_records_incomplete:
 		return c.findDueWatermarkTime(hop) < dueTime && !c.hadDelayedReport(hop, dueTime) && !c.hasTracerFault(hop.SwitchID, c.readableTime, faults.DelayRecords, faults.HoldRecords, faults.ReorderRecords, faults.LoseRecords) &&
-			!slices.ContainsFunc(hop.epochs, func(epoch *epochTruth) bool { return epoch.hasGapBetween(0, never) }) && !c.heldPacket(hop, dueTime)
+			!slices.ContainsFunc(hop.epochs, func(epoch *epochTruth) bool { return epoch.hasGapBetween(0, never) }) && !c.heldPacket(hop, dueTime) &&
+			!c.discardedVisitsEarly(hop)
 	default:
 		return false
 	}
+}
+
+// discardedVisitsEarly reports whether hop declared a claim incomplete within minOutageDuration of the first mark. No fault of a
+// collector or the store had delayed that claim.
+func (c *traceCheck) discardedVisitsEarly(hop *hopTruth) bool {
+	return slices.ContainsFunc(hop.epochs, func(epoch *epochTruth) bool {
+		return epoch.IncompleteClaimTime != 0 && !slices.ContainsFunc(c.packets, func(p packetTruth) bool {
+			return p.mark != nil && epoch.IncompleteClaimTime.Sub(p.mark.time) > minOutageDuration
+		})
+	})
 }
 
 // hadDelayedReport reports whether hop had issued a watermark for the driver that decided by closeTime, and handed it
@@ -412,7 +423,7 @@ func (c *traceCheck) hadIncompleteRecords(hop *hopTruth) bool {
 		if len(hop.Drivers) > 1 {
 			received = epoch.filterHandovers(hop.Drivers, c.trace.Final.GetEvidence().GetDriverId())
 		}
-		return epoch.hasGapBetween(0, never) || epoch.HasIncompleteClaim || received.findPassedWatermark(lastTime, len(epoch.recordTimes), c.getCloseTime()) == nil
+		return epoch.hasGapBetween(0, never) || epoch.IncompleteClaimTime != 0 || received.findPassedWatermark(lastTime, len(epoch.recordTimes), c.getCloseTime()) == nil
 	})
 }
 

@@ -253,8 +253,18 @@ func TestCheckJudgesReasons(t *testing.T) {
 		{"tracer_unavailable while another trace's collector is starved", delivered, func(f *fixture) { f.citeOutage(history.Collector, 4, 2) }, "is untrue"},
 		{"records_incomplete after an incomplete claim", delivered, func(f *fixture) {
 			f.makeInconclusive(pb.InconclusiveReason_records_incomplete, "b")
-			f.hops["b"].AddIncompleteClaim(f.hops["b"].Epochs[0].Epoch)
+			f.hops["b"].AddIncompleteClaim(at(markSecond+1), f.hops["b"].Epochs[0].Epoch)
 		}, ""},
+		{"records_incomplete after a prompt claim, during a fault of the store", delivered, func(f *fixture) {
+			f.makeInconclusive(pb.InconclusiveReason_records_incomplete, "b")
+			f.hops["b"].AddIncompleteClaim(at(markSecond+1), f.hops["b"].Epochs[0].Epoch)
+			f.NodeFaults = []*history.NodeFault{{Effect: history.StoreFault}}
+		}, ""},
+		{"records_incomplete after a claim that a fault of the store may have delayed", delivered, func(f *fixture) {
+			f.makeInconclusive(pb.InconclusiveReason_records_incomplete, "b")
+			f.hops["b"].AddIncompleteClaim(at(markSecond+4), f.hops["b"].Epochs[0].Epoch)
+			f.NodeFaults = []*history.NodeFault{{Effect: history.StoreFault}}
+		}, "is untrue"},
 		{"no reason", delivered, func(f *fixture) { f.makeInconclusive(0, "") }, "is untrue"},
 		{"records_incomplete although both drivers got every record", delivered, func(f *fixture) {
 			f.makeInconclusive(pb.InconclusiveReason_records_incomplete, "b")

@@ -207,7 +207,7 @@ func (b *Builder) RecordTracer(event *TracerEvent) {
 	case ArmingConfirmed:
 		b.ensureHop(state, event.Tag).AddStatus(eventTime, &pb.HopStatus{State: pb.ArmState_armed, Epoch: event.Epoch})
 	case ClaimIncomplete:
-		b.ensureHop(state, event.Tag).AddIncompleteClaim(event.Epoch)
+		b.ensureHop(state, event.Tag).AddIncompleteClaim(eventTime, event.Epoch)
 	case BatchSent:
 		b.addCompactRecords(b.ensureHop(state, event.Tag), event)
 		b.ensureHop(state, event.Tag).AddBatch(eventTime, event.Collector, event.Batch, func(time.Duration) ledger.Time { return ledger.Time(event.WatermarkTime) })

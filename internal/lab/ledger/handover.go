@@ -14,8 +14,8 @@ type Epoch struct {
 	Epoch uint64 `json:"epoch"`
 	// ConfirmTime is the first handover of a status that says armed, or 0.
 	ConfirmTime Time `json:"confirm_time,omitempty"`
-	// HasIncompleteClaim is set if the switch declared that it had discarded visits with the compact mark before their claim.
-	HasIncompleteClaim bool `json:"has_incomplete_claim,omitempty"`
+	// IncompleteClaimTime, unless it is 0, is when the switch first declared that it had discarded visits with the compact mark before their claim.
+	IncompleteClaimTime Time `json:"incomplete_claim_time,omitempty"`
 	// Handovers are in the order of time.
 	Handovers []Handover `json:"handovers,omitempty"`
 	// Records is indexed by sequence number.
@@ -82,8 +82,12 @@ func (h *Hop) AddStatus(handoverTime Time, status *pb.HopStatus) {
 	}
 }
 
-// AddIncompleteClaim sets HasIncompleteClaim of the epoch with epochID.
-func (h *Hop) AddIncompleteClaim(epochID uint64) { h.ensureEpoch(epochID).HasIncompleteClaim = true }
+// AddIncompleteClaim notes a declaration at statusTime in IncompleteClaimTime of the epoch with epochID.
+func (h *Hop) AddIncompleteClaim(statusTime Time, epochID uint64) {
+	if epoch := h.ensureEpoch(epochID); epoch.IncompleteClaimTime == 0 {
+		epoch.IncompleteClaimTime = statusTime
+	}
+}
 
 // AddBatch records that batch left the switch for collector at handoverTime. convertTime maps the agent's clock to the lab's.
 func (h *Hop) AddBatch(handoverTime Time, collector string, batch *pb.RecordBatch, convertTime func(agentTime time.Duration) Time) {
