@@ -171,6 +171,8 @@ type Agent struct {
 	closed        bool
 	// areOffersEnded is set by EndOffers.
 	areOffersEnded bool
+	// hasPredecessor is as in pb.HopStatus.
+	hasPredecessor bool
 	// isMemoryReleased is set when a later agent may use Config.RecordMemory.
 	isMemoryReleased bool
 	stepCount        int

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"hash/maphash"
 	"time"
 	"unique"
 
@@ -15,26 +16,30 @@ import (
 // maxSentKeyCount bounds the keys of one generation. Beyond it, packets leave without the compact mark.
 const maxSentKeyCount = 1 << 21
 
+var ownerSeed = maphash.MakeSeed()
+
 // sentKeys has the keys of the packets that left with the compact mark. Each generation covers mark.CompactKeyLifetime.
 type sentKeys struct {
 	current, previous map[uint64]sentKey
 }
 
 type sentKey struct {
-	// owner is the packet's tag, or the key with which it arrived. The previous hop gave that key to only one trace.
+	// owner is the packet's tag, or the sender and the key with which it arrived. That sender gave the key to only one trace.
+	// The owner of a fragment is its visit.
 	owner uint64
 	time  time.Duration
 }
 
 // computeCompactKey returns what identifies a packet with the compact mark on a link.
-func computeCompactKey(tuple *flow.Tuple, fingerprint uint32) uint64 {
-	addresses := flow.Tuple{Network: tuple.Network, Source: tuple.Source, Destination: tuple.Destination}
-	return mixBits(uint64(locateFlow(&addresses)), uint64(fingerprint))
+func computeCompactKey(packet *Packet, fingerprint uint32) uint64 {
+	addresses := flow.Tuple{Network: packet.Flow.Network, Source: packet.Flow.Source, Destination: packet.Flow.Destination}
+	return mixBits(uint64(locateFlow(&addresses)), uint64(packet.HopLimit)<<32|uint64(fingerprint))
 }
 
 // ReserveCompactMark reports whether packet may be sent to a tunnel with the compact mark. It must be called before each
 // such send, except with Config.Offload. It refuses a probe, and a packet that equals one of another trace which had the mark
-// within mark.CompactKeyLifetime, because the receiver could not tell them apart.
+// within mark.CompactKeyLifetime, because the receiver could not tell them apart. It also refuses a fragment that equals one of
+// another packet, because the fragments of the two could be combined. packet.HopLimit must be set as for LeaveToTunnel.
 func (a *Agent) ReserveCompactMark(visit Visit, _ string, packet *Packet) bool {
 	canCarryMark := a.config.HasCompactMarks && visit.IsMarked() && !visit.Mark().Probe && visit.Mark().HopIndex < mark.MaxHopIndex
 	if !canCarryMark || packet.getSegmentCount() > 1 {
@@ -52,10 +57,13 @@ func (a *Agent) ReserveCompactMark(visit Visit, _ string, packet *Packet) bool {
 		if held == nil {
 			return false
 		}
-		arrived := &held.records[0].packet
-		owner = computeCompactKey(&arrived.Flow, arrived.Fingerprint)
+		arrive := &held.records[0]
+		owner = mixBits(computeCompactKey(&arrive.packet, arrive.packet.Fingerprint), maphash.String(ownerSeed, arrive.event.Value().peer))
 	}
-	return !a.closed && a.reserveKey(computeCompactKey(&packet.Flow, fingerprint), owner)
+	if packet.FragmentOffset != 0 || packet.FragmentLength != 0 {
+		owner = mixBits(mixBits(owner, uint64(visit.tag)), uint64(visit.Mark().PacketID))
+	}
+	return !a.closed && a.reserveKey(computeCompactKey(packet, fingerprint), owner)
 }
 
 func (a *Agent) reserveKey(key, owner uint64) bool {
@@ -65,10 +73,6 @@ func (a *Agent) reserveKey(key, owner uint64) bool {
 		earlier, found = keys.previous[key]
 	}
 	isTaken := found && now <= earlier.time+mark.CompactKeyLifetime
-	// A packet that arrived with the key that it leaves with has come back, as in a routing loop, and keeps its trace.
-	if isTaken && owner == key {
-		owner = earlier.owner
-	}
 	if (isTaken && earlier.owner != owner) || len(keys.current) == maxSentKeyCount {
 		return false
 	}

@@ -176,6 +176,8 @@ func TestOnlyOneTraceGetsTheCompactMarkForAKey(t *testing.T) {
 		f := newCompactFixture(t)
 		packet, otherNetwork := makeFingerprinted(10), makeFingerprinted(10)
 		otherNetwork.Flow.Network++
+		relayed, looped, fragment := makeFingerprinted(12), makeCompact(10), makeFingerprinted(13)
+		packet.HopLimit, looped.HopLimit, fragment.FragmentOffset = 64, 62, 8
 		probe := f.ArriveFromTunnel("peer", pb.Link_geneve, mark.Mark{Tag: testTag, HopIndex: 1, Probe: true}.Append(nil), packet)
 		otherTrace := f.ArriveFromTunnel("peer", pb.Link_geneve, mark.Mark{Tag: testTag + 1, HopIndex: 1}.Append(nil), packet)
 		for _, step := range []struct {
@@ -189,7 +191,14 @@ func TestOnlyOneTraceGetsTheCompactMarkForAKey(t *testing.T) {
 			{"a packet without a fingerprint", 0, f.receiveMarked(1), makeFingerprinted(0), false},
 			{"the first packet", 0, f.receiveMarked(1), packet, true},
 			{"an equal packet of its trace", 0, f.receiveMarked(2), packet, true},
-			{"the packet after a loop", 0, f.receiveCompact(makeCompact(10)), packet, true},
+			{"the packet after a loop", 0, f.receiveCompact(looped), looped, true},
+			{"a packet that came with the compact mark", 0, f.receiveCompact(makeCompact(12)), relayed, true},
+			{"an equal packet from the same sender", 0, f.receiveCompact(makeCompact(12)), relayed, true},
+			{"an equal packet from another sender", 0, f.ArriveFromTunnel("other", pb.Link_vxlan, nil, makeCompact(12)), relayed, false},
+			{"a packet with the compact mark that equals one of a trace", 0, f.receiveCompact(makeCompact(10)), packet, false},
+			{"a fragment", 0, f.receiveMarked(3), fragment, true},
+			{"a copy of the fragment", 0, f.receiveMarked(3), fragment, true},
+			{"an equal fragment of another packet", 0, f.receiveMarked(4), fragment, false},
 			{"an equal packet of another network", 0, otherTrace, otherNetwork, true},
 			{"an equal packet of another trace", mark.CompactKeyLifetime, otherTrace, packet, false},
 			{"a packet that translation has made equal", 0, f.receiveCompact(makeCompact(11)), packet, false},

@@ -32,6 +32,7 @@ type endedEpoch struct {
 func (a *Agent) recoverEpochs() {
 	var used []*chunk
 	for _, segment := range a.chunks.memory.ListSegments() {
+		a.hasPredecessor = a.hasPredecessor || len(segment) > 0
 		used = append(used, a.chunks.addSegment(segment)...)
 	}
 	slices.SortFunc(used, func(left, right *chunk) int {

@@ -89,7 +89,7 @@ func (s *subscription) takeStatus() *pb.HopStatus {
 		DriverId: s.driverID, RequestTime: s.requestTime, ReceiveTime: int64(s.receiveTime), ReplyTime: int64(now),
 		FollowsDeliveries: a.config.ReportsDeliveriesFirst, CountsPrefixes: a.config.CountsPrefixes, DatapathUptime: int64(a.config.DatapathUptime),
 		TracksRequests: a.tracksRequests(), AcceptsProbeProtocol: a.config.AcceptsProbeProtocol, CountsHops: a.countsHops(),
-		LacksFlowCounters: !a.config.HooksAllPackets && a.config.Offload == nil,
+		LacksFlowCounters: !a.config.HooksAllPackets && a.config.Offload == nil, HasPredecessor: a.hasPredecessor,
 	}
 	a.describeTrace(s.trace, status, now)
 	status.EndedEpochs = a.describeEndedEpochs(s.trace.tag)

@@ -2817,6 +2817,7 @@ components:
         - sender_awaited
         - arrival_unattributed
         - arrival_stalled
+        - arrival_after_restart
       description: MarkCheck is what the ends of a link saw of unmarked packets, for marked ones that left on it and have no later record.
     hoptrace.v1.MarkPeriod:
       type: object

@@ -13,11 +13,16 @@ const claimedHopIndex = 3
 
 func (s *session) sendWithTTL(route Route, number int, outerTTL uint8) {
 	s.Helper()
+	s.sendFrameWithTTL(route.BuildFrame(number), outerTTL)
+}
+
+func (s *session) sendFrameWithTTL(frame []byte, outerTTL uint8) {
+	s.Helper()
 	receiver, isReceiver := s.target.(CompactReceiver)
 	if !isReceiver {
 		s.Fatalf("Features.CompactMarks is set, but the switch is no CompactReceiver")
 	}
-	s.requireSuccess("send from the tunnel", receiver.SendFromTunnelWithTTL(outerTTL, route.BuildFrame(number)))
+	s.requireSuccess("send from the tunnel", receiver.SendFromTunnelWithTTL(outerTTL, frame))
 }
 
 func (s *session) armCompact() {
@@ -163,6 +168,19 @@ func checkCompactKeys(s *session) {
 		s.requireOuterTTL(WithoutHeadroom, number, number != repeatedNumber)
 		s.passWatermark()
 		s.requireTunnelLeave(number, WithoutHeadroom, number, number != repeatedNumber)
+	}
+}
+
+// checkCompactFragmentKeys requires that of the fragments of two equal packets, only those of the first keep the compact mark.
+func checkCompactFragmentKeys(s *session) {
+	s.armCompact()
+	for _, isCompact := range []bool{true, false} {
+		for index, fragment := range buildFragments(ToTunnel.GetFlow(), 1) {
+			s.sendFrameWithTTL(fragment, mark.CompactTTL)
+			if output := s.receiveOutput("a fragment"); mark.IsCompactTTL(output.OuterTTL) != isCompact {
+				s.Fatalf("fragment %d left with the outer TTL %d, expected %t for a TTL from %d to %d", index, output.OuterTTL, isCompact, mark.MinCompactTTL, mark.CompactTTL)
+			}
+		}
 	}
 }
 

@@ -195,6 +195,7 @@ func ListChecks(features Features) []Check {
 		{features.CompactMarks, Check{"CompactOutcomes", checkCompactOutcomes}},
 		{features.CompactMarks, Check{"PausedCompactWatermark", checkPausedCompactWatermark}},
 		{features.CompactMarks && features.FullTunnel, Check{"CompactKeys", checkCompactKeys}},
+		{features.CompactMarks && features.Fragments, Check{"CompactFragmentKeys", checkCompactFragmentKeys}},
 		{!features.CompactMarks, Check{"NoCompactMarks", checkNoCompactMarks}},
 		{features.TunnelHeaders || features.CriticalOption, Check{"TunnelHeader", func(s *session) { checkTunnelHeader(s, features) }}},
 		{features.LossyLogs, Check{"LostLogs", checkLostLogs}},

@@ -51,7 +51,7 @@ const (
 	sendsOrdinaryTTL
 	// acceptsHighTTLs takes each TTL above the range for the compact mark.
 	acceptsHighTTLs
-	// marksEqualPackets sends each packet without headroom with the compact mark.
+	// marksEqualPackets sends each packet without headroom, and each fragment, with the compact mark.
 	marksEqualPackets
 	ignoresOuterTTL
 	countsDropsTwice
@@ -149,7 +149,7 @@ func (s *standIn) Send(peer string, link pb.Link, datagram []byte) error {
 	if s.defect == sendsOrdinaryTTL {
 		outerTTL = vswitch.OrdinaryTTL
 	}
-	if s.defect == marksEqualPackets && link == pb.Link_vxlan {
+	if s.defect == marksEqualPackets && (link == pb.Link_vxlan || inner.IsFragment()) {
 		outerTTL = mark.CompactTTL
 	}
 	s.outputs <- conformance.Output{Mark: tunnel.Mark, OuterTTL: outerTTL, TunnelHeader: s.finishHeader(datagram[:len(datagram)-len(frame)], tunnel.Mark), Frame: frame}
@@ -234,7 +234,12 @@ func (s *standIn) SendFromTunnelWithTTL(outerTTL uint8, frame []byte) error {
 	if s.defect == ignoresOuterTTL {
 		outerTTL = vswitch.OrdinaryTTL
 	}
-	return s.SendFromTunnel(nil, vswitch.AppendOuterTTL(frame, outerTTL))
+	// The TTL must follow the IP packet without the padding of a short frame.
+	var inner packet.Frame
+	if err := inner.Parse(frame); err != nil {
+		return err
+	}
+	return s.SendFromTunnel(nil, vswitch.AppendOuterTTL(inner.Bytes, outerTTL))
 }
 
 func (s *standIn) SendFromPort(frame []byte) error {
@@ -340,7 +345,7 @@ func TestChecksRejectDefects(t *testing.T) {
 		"FlowCounts": countsTwice, "ProbeFlowCounts": countsTwice, "TranslatedFlowCounts": countsTwice, "FragmentFlowCounts": countsTwice, "FirstHopFlowCounts": hasNoFlowCounters,
 		"Fingerprints": countsTwice, "RequestedFingerprints": countsTwice, "PausedFingerprints": drainsEarly, "FingerprintBurst": skipsUnmarked, "NoFingerprints": noDefect,
 		"CompactForwarding": sendsOrdinaryTTL, "OrdinaryTTLs": acceptsHighTTLs, "CompactOutcomes": ignoresOuterTTL, "PausedCompactWatermark": drainsEarly,
-		"CompactKeys": marksEqualPackets, "NoCompactMarks": noDefect, "DropHistory": countsDropsTwice, "NoDropHistory": noDefect,
+		"CompactKeys": marksEqualPackets, "CompactFragmentKeys": marksEqualPackets, "NoCompactMarks": noDefect, "DropHistory": countsDropsTwice, "NoDropHistory": noDefect,
 		"PausedWatermark": drainsEarly, "FailedSend": ignoresSendErrors, "Restart": reusesEpoch, "LeaseAndRelease": reusesEpoch, "Forwarding": resetsHopIndex,
 	} {
 		if runCheck(t, checks, checkName, func(t *testing.T) *standIn { return startStandIn(t, false, builtIn) }) == "" {

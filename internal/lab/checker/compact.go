@@ -78,18 +78,20 @@ func (c *traceCheck) checkEachPacket(packetIDs packetset.Set, check func(packetI
 	return nil
 }
 
-// hasEquivalentDuplicate reports whether a compact link lost otherID or its mark, and delivered the equal packetID twice, not clearly before that
+// hasEquivalentDuplicate reports whether a compact link lost otherID or its mark, or both were delivered, and the link delivered the equal packetID twice, not clearly before that
 // was sent. A link that duplicates one and loses the other gives both its ends, and the tenant, the same bytes as a healthy one.
 func (t *truth) hasEquivalentDuplicate(packetID, otherID int) bool {
 	if packetID == otherID {
 		return false
 	}
 	p, other := &t.packets[packetID], &t.packets[otherID]
+	// If otherID was delivered, it makes no difference whose records show that.
+	isDelivered := other.isEverDelivered() && p.isEverDelivered() && !p.has(func(e *event) bool { return e.Action == ledger.Dropped })
 	return p.has(func(second *event) bool {
-		isLostOnSameLink := func(sent *event) bool {
-			return second.receives(sent) && other.vanishesAfter(sent) && second.time >= sent.time.Add(-armingTolerance)
+		isReplacedOnSameLink := func(sent *event) bool {
+			return second.receives(sent) && (isDelivered || other.vanishesAfter(sent)) && second.time >= sent.time.Add(-armingTolerance)
 		}
-		return second.Action == ledger.Arrived && second.IsCompact && other.has(isLostOnSameLink) && p.has(func(first *event) bool {
+		return second.Action == ledger.Arrived && second.IsCompact && other.has(isReplacedOnSameLink) && p.has(func(first *event) bool {
 			return first != second && first.Action == ledger.Arrived && first.isAtSameVisit(second) && first.hasSameFragment(second)
 		})
 	})

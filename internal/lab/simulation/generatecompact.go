@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/lab/faults"
@@ -118,4 +120,40 @@ func (g *generator) addOffload(f *Flow, trace *Trace) {
 func (g *generator) addMixedReleases(f *Flow, _ *Trace) {
 	g.drawCompactSenderID(f)
 	g.injectTracerFault(faults.Fault{Kind: faults.OmitCompactMarks, Probability: choose(g, 0.1, 0.5)})
+}
+
+// addEqualPackets makes several traces mark the retransmissions of one flow. A restart or a reroute usually hides the
+// first packet from the switch that sends the second, and a later link or queue delays them and loses some.
+func (g *generator) addEqualPackets(f *Flow, trace *Trace) {
+	for range choose(g, 1, 1, 2, 3) {
+		g.drawTrace(f, trace.SubmitTime+g.drawDuration(time.Millisecond, 2*time.Second))
+	}
+	for index := range f.Route {
+		f.Route[index].Link, f.Route[index].ResetsTTL = pb.Link_vxlan, false
+	}
+	g.injectIntoFlow(f, f.Route[0].SwitchIDs[0], vswitch.Fault{Kind: vswitch.FaultRetransmit, Probability: 1, Delay: g.drawDuration(50*time.Millisecond, 3*time.Second)})
+	canReroute := len(f.Route) > 3 && f.Change == nil && !f.FromOutside && !f.ToOutside && !f.hasLoadBalancer() &&
+		!slices.ContainsFunc(f.Route, func(stage Stage) bool { return stage.HasSourceNAT || stage.StandbyID != "" })
+	if canReroute && g.drawChance(0.7) {
+		f.Route[0].Link = pb.Link_geneve
+		f.Change = &RouteChange{Time: g.drawTime(trace), Route: slices.Clone(f.Route)}
+		f.Change.Route[1].SwitchIDs = []string{fmt.Sprint("detour-", f.ID)}
+	} else if g.drawChance(0.8) {
+		switchID := choose(g, f.Route[0].SwitchIDs[0], g.drawSenderID(f))
+		g.injectTracerFault(faults.Fault{Kind: faults.RestartAgent, Switches: []string{switchID}, Start: g.drawTime(trace), KeepsRecords: g.drawChance(0.5)})
+	}
+	senderID := g.drawSenderID(f)
+	if g.drawChance(0.3) {
+		g.injectIntoFlow(f, g.drawPathSwitchID(f), vswitch.Fault{
+			Kind: vswitch.FaultExhaustQueue, Probability: 1, Queue: pb.Queue_receive, QueueLimit: vswitch.QueueLimit{Capacity: 8, PacketsPerSecond: choose[float64](g, 2, 6)},
+		})
+	} else if !slices.ContainsFunc(g.NetworkFaults, func(other *history.NetworkFault) bool {
+		return other.SwitchID == senderID && other.Fault.OnLink && other.Fault.Kind == vswitch.FaultDelay
+	}) {
+		g.injectIntoFlow(f, senderID, vswitch.Fault{Kind: vswitch.FaultDelay, OnLink: true, Probability: choose(g, 1, 0.3), Jitter: g.TransitBound - 2*g.LinkDelay})
+	}
+	g.injectIntoFlow(f, choose(g, senderID, g.drawPathSwitchID(f)), g.drawDrop(0.3))
+	if g.drawChance(0.2) {
+		g.injectIntoFlow(f, g.drawSenderID(f), vswitch.Fault{Kind: choose(g, vswitch.FaultFragment, vswitch.FaultFragment, vswitch.FaultLoop), Probability: choose(g, 1, 0.5)})
+	}
 }

@@ -14,14 +14,12 @@ const untrueReasonBug = "several faults at once give an untrue reason"
 
 // openBugs has the saved schedules that still break a promise.
 var openBugs = map[string]string{
-	"records-incomplete-after-store-outage":          untrueReasonBug,
-	"compact-leaves-lost-with-their-collector":       "late records behind a compact link cannot be joined if the collector and the sender have both lost the leaves",
-	"equal-packet-of-another-trace-across-a-restart": "a lost packet counts as delivered behind a compact link",
-	"equal-packets-of-two-traces-are-exchanged":      "two traces exchange the outcomes of their packets behind a compact link",
-	"compact-drop-precedes-its-leave":                "a hop is named behind a compact link without the leave of its predecessor",
-	"corrupt-probe-is-withheld":                      untrueReasonBug,
-	"untrue-sample-incomplete-92109922":              untrueReasonBug,
-	"untrue-sample-incomplete-92064923":              untrueReasonBug,
+	"records-incomplete-after-store-outage":    untrueReasonBug,
+	"compact-leaves-lost-with-their-collector": "late records behind a compact link cannot be joined if the collector and the sender have both lost the leaves",
+	"duplicate-passes-for-a-dropped-packet":    "a copy of a duplicated packet takes the place of an equal packet behind a compact link that reorders them",
+	"corrupt-probe-is-withheld":                untrueReasonBug,
+	"untrue-sample-incomplete-92109922":        untrueReasonBug,
+	"untrue-sample-incomplete-92064923":        untrueReasonBug,
 }
 
 // TestSavedSchedules runs the failures of earlier campaigns. Any change of timing can make one pass by chance, so each

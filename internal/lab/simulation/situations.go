@@ -41,6 +41,7 @@ var situations = map[string]func(g *generator, f *Flow, trace *Trace){
 	"false_marks":       (*generator).addFalseMarks,
 	"retransmissions":   (*generator).addRetransmissions,
 	"late_claims":       (*generator).addLateClaims,
+	"equal_packets":     (*generator).addEqualPackets,
 	"dead_switch":       (*generator).addDeadSwitch,
 	"packet_filter":     (*generator).addPacketFilter,
 	"wait_for_loss":     (*generator).addWaitForLoss,

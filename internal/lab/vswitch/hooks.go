@@ -92,10 +92,12 @@ func (j *job) reportTunnelArrival() {
 
 // reserveCompactMark reports whether j, which is marked, may leave with the compact mark.
 func (j *job) reserveCompactMark() bool {
+	leaving := j.getHookPacket()
+	leaving.HopLimit = j.frame.TTL()
 	if offload := j.datapath.offload; offload != nil {
-		return offload.reserveCompactMark(j.offloaded, j.getHookPacket())
+		return offload.reserveCompactMark(j.offloaded, leaving)
 	}
-	return j.datapath.agent.ReserveCompactMark(j.visit, j.nextHop.Peer, j.getHookPacket())
+	return j.datapath.agent.ReserveCompactMark(j.visit, j.nextHop.Peer, leaving)
 }
 
 func (j *job) reportTunnelLeave(sent wireMark) {

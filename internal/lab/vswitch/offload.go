@@ -46,8 +46,9 @@ type offload struct {
 
 // offloadedVisit is a marked packet in a datapath with an offload.
 type offloadedVisit struct {
-	// carried is zero after a compact arrival, and arrivalKey after any other.
+	// carried is zero after a compact arrival, and senderID and arrivalKey after any other.
 	carried    mark.Mark
+	senderID   string
 	arrivalKey compactKey
 	// reported is the result of the arrival's hook. Only reports use it.
 	reported agent.Visit
@@ -61,16 +62,23 @@ type flowCounterKey struct {
 }
 
 // compactKey identifies a packet with the compact mark on a link.
-type compactKey struct{ network, fingerprint uint32 }
-
-func makeCompactKey(packet *agent.Packet) compactKey {
-	return compactKey{packet.Flow.Network, packet.Fingerprinter.ComputeFingerprint()}
+type compactKey struct {
+	network, fingerprint uint32
+	hopLimit             uint8
 }
 
-// compactOwner is the trace of a packet, or else the key with which it arrived.
+func makeCompactKey(packet *agent.Packet) compactKey {
+	return compactKey{packet.Flow.Network, packet.Fingerprinter.ComputeFingerprint(), packet.HopLimit}
+}
+
+// compactOwner is the trace of a packet, or else the sender and the key with which it arrived.
 type compactOwner struct {
 	tag        mark.Tag
+	senderID   string
 	arrivalKey compactKey
+	// packetID and compactVisit are set only for a fragment, whose key belongs to one packet.
+	packetID     mark.PacketID
+	compactVisit *offloadedVisit
 }
 
 // expiringMap is a map whose entries expire.
@@ -198,9 +206,9 @@ func (o *offload) queueMarkedArrivalLocked(visit *offloadedVisit, packet *agent.
 }
 
 // parseVisit returns nil if the packet has no valid mark.
-func (o *offload) parseVisit(encodedMark []byte, packet *agent.Packet) *offloadedVisit {
+func (o *offload) parseVisit(peer string, encodedMark []byte, packet *agent.Packet) *offloadedVisit {
 	if packet.HasCompactMark && o.hasCompactMarks {
-		return &offloadedVisit{arrivalKey: makeCompactKey(packet)}
+		return &offloadedVisit{senderID: peer, arrivalKey: makeCompactKey(packet)}
 	}
 	if carried, err := mark.Parse(encodedMark); err == nil && carried.Tag != 0 {
 		return &offloadedVisit{carried: carried}
@@ -212,7 +220,7 @@ func (o *offload) parseVisit(encodedMark []byte, packet *agent.Packet) *offloade
 func (o *offload) arriveFromTunnel(peer string, link pb.Link, encodedMark []byte, packet *agent.Packet) *offloadedVisit {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	visit := o.parseVisit(encodedMark, packet)
+	visit := o.parseVisit(peer, encodedMark, packet)
 	o.countFlowLocked(visit, pb.EventKind_arrive, peer, packet)
 	o.countOnTunnelLocked(peer, false, packet, visit != nil)
 	if visit == nil && encodedMark == nil {
@@ -234,7 +242,12 @@ func (o *offload) arriveFromTunnel(peer string, link pb.Link, encodedMark []byte
 func (o *offload) reserveCompactMark(visit *offloadedVisit, packet *agent.Packet) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	key, owner, now := makeCompactKey(packet), compactOwner{visit.carried.Tag, visit.arrivalKey}, o.clock.Now()
+	key, owner, now := makeCompactKey(packet), compactOwner{tag: visit.carried.Tag, senderID: visit.senderID, arrivalKey: visit.arrivalKey}, o.clock.Now()
+	if packet.FragmentOffset != 0 || packet.FragmentLength != 0 {
+		if owner.packetID = visit.carried.PacketID; owner.tag == 0 {
+			owner.compactVisit = visit
+		}
+	}
 	if earlier, found := o.compactOwners.find(key, now); !o.hasCompactMarks || (found && earlier != owner) {
 		return false
 	}
@@ -248,7 +261,7 @@ func (o *offload) leaveToTunnel(visit *offloadedVisit, peer string, link pb.Link
 	defer o.mutex.Unlock()
 	o.countFlowLocked(visit, pb.EventKind_leave, peer, packet)
 	if isWithheldProbe := visit != nil && visit.carried.Probe && sentMark == nil; !isWithheldProbe {
-		o.countOnTunnelLocked(peer, true, packet, visit != nil && o.parseVisit(sentMark, packet) != nil)
+		o.countOnTunnelLocked(peer, true, packet, visit != nil && o.parseVisit(peer, sentMark, packet) != nil)
 	}
 	if visit == nil {
 		return

@@ -1,9 +1,11 @@
 package evidence
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -12,7 +14,7 @@ import (
 // summary this file decides which leave each visit is of. A visit that cannot be attributed is left out, with all that follow it.
 
 const (
-	// An arrival is prompt if the clocks cannot tell it from its leave, and put it at most maxPromptTransit later.
+	// An arrival is prompt if it has not waited in its hop, and the clocks cannot tell it from its leave and put it at most maxPromptTransit later.
 	maxPromptTransit = int64(100 * time.Millisecond)
 	// clockMargin allows for a coarse clock at the collector.
 	clockMargin = int64(20 * time.Millisecond)
@@ -24,11 +26,22 @@ type visitID struct {
 	number mark.PacketID
 }
 
-// visitMatch is the leave that the arrival of a visit is attributed to, hopCount hops earlier.
+// visitMatch is the leave of link that arrival is attributed to, hopCount hops earlier. link is nil if there is none.
 type visitMatch struct {
-	leave                 timedRecord
-	hopCount              uint32
-	isCertain, isResolved bool
+	link           *markedLink
+	leave, arrival timedRecord
+	hopCount       uint32
+	isResolved     bool
+	// foreignEndTime is until when an equal packet that the predecessor of an earlier hop's agent marked may arrive here.
+	foreignEndTime int64
+	// doubt is why the visit is left out, if it is.
+	doubt unattributedArrivals
+}
+
+// visitMatches has a match for each visit of an ambiguous packet. A link takes at most maxDelay.
+type visitMatches struct {
+	byID     map[visitID]*visitMatch
+	maxDelay int64
 }
 
 // unattributedArrivals is the arrivals with one linkKey that are left out.
@@ -38,6 +51,13 @@ type unattributedArrivals struct {
 	dueTime int64
 	// hasWaitedLong is set if one has joined no leave, and may have been in its receive queue for over maxJoinLead.
 	hasWaitedLong bool
+	// followsRestart is set if one may have been marked for another trace, before or after the restart of an earlier hop's agent.
+	followsRestart bool
+}
+
+func (u *unattributedArrivals) merge(other unattributedArrivals) {
+	u.sender, u.dueTime = cmp.Or(other.sender, u.sender), max(u.dueTime, other.dueTime)
+	u.followsRestart = u.followsRestart || other.followsRestart
 }
 
 // awaitSender reports whether the watermark of sender precedes dueTime, and then notes that in u.
@@ -49,8 +69,8 @@ func (u *unattributedArrivals) awaitSender(sender *Epoch, dueTime int64) bool {
 	return int64(watermarkTime) < dueTime
 }
 
-func isPrompt(leave, arrival timeRange) bool {
-	return arrival.start <= leave.end && leave.start-clockMargin <= arrival.end && arrival.end-leave.start <= maxPromptTransit
+func isPrompt(leave timeRange, arrival timedRecord) bool {
+	return arrival.maxReceiveDelay == 0 && arrival.start <= leave.end && leave.start-clockMargin <= arrival.end && arrival.end-leave.start <= maxPromptTransit
 }
 
 // attributeVisits corrects the packet IDs and hop indexes of the joined visits. A link takes at most maxDelay.
@@ -58,13 +78,13 @@ func (l *Log) attributeVisits(maxDelay int64) {
 	if len(l.join.interchangeableIDs) == 0 && !l.join.hasSlowJoin {
 		return
 	}
-	l.findAmbiguousPackets(maxDelay)
-	matches := map[visitID]*visitMatch{}
+	l.findAmbiguousPackets()
+	matches := visitMatches{map[visitID]*visitMatch{}, maxDelay}
 	for _, link := range l.collectMarkedLinks() {
 		if link.leaveIndexes, link.isCertain = matchInOrder(link.leaves, link.arrivals); link.isInCycle() {
 			link.leaveIndexes = slices.Repeat([]int{noLeave}, len(link.arrivals))
 		}
-		l.addMatches(link, maxDelay, matches)
+		l.addMatches(link, matches)
 	}
 	for _, run := range l.runs {
 		for index := range run.records {
@@ -76,8 +96,8 @@ func (l *Log) attributeVisits(maxDelay int64) {
 }
 
 // findAmbiguousPackets sets l.join.ambiguousIDs. Each arrival of another packet has one leave, to which addMatches would attribute it.
-func (l *Log) findAmbiguousPackets(maxDelay int64) {
-	j := &l.join
+func (l *Log) findAmbiguousPackets() {
+	j, hasRestart := &l.join, slices.ContainsFunc(l.epochs, l.hasPredecessor)
 	clear(j.ambiguousIDs)
 	for _, run := range l.runs {
 		epoch := l.epochs[run.epochIndex]
@@ -93,8 +113,9 @@ func (l *Log) findAmbiguousPackets(maxDelay int64) {
 			}
 			leave := timedRecord{epoch: l.epochs[leaves[0].epochIndex], timeRange: l.findLeaveTime(leaves[0])}
 			arrival := timedRecord{timeRange: epoch.findTimeRange(held.time)}
-			if held.attribution == unknownPacket || !epoch.clock.IsKnown() || !leave.epoch.clock.IsKnown() || arrival.end < leave.start-clockMargin ||
-				!l.isAttributable(leave, arrival, maxDelay, &unattributedArrivals{}) {
+			arrival.setReceiveDelays(l.events[held.eventIndex])
+			if held.attribution == unknownPacket || !epoch.clock.IsKnown() || !leave.epoch.clock.IsKnown() || arrival.getLatestReachTime() < leave.start-clockMargin ||
+				hasRestart && !isPrompt(leave.timeRange, arrival) || !isAttributable(leave, arrival, &unattributedArrivals{}) {
 				j.ambiguousIDs = j.ambiguousIDs.Add(int(held.packetID))
 			}
 		}
@@ -114,27 +135,34 @@ func (j *joinState) addInterchangeable(packetID mark.PacketID, leaves []*compact
 	}
 }
 
-// addMatches adds to matches each arrival of link that can be of no unknown leave.
-func (l *Log) addMatches(link *markedLink, maxDelay int64, matches map[visitID]*visitMatch) {
+// addMatches adds the arrivals of link to matches, each with its leave if it can be of no unreported one.
+func (l *Log) addMatches(link *markedLink, matches visitMatches) {
 	for index, arrival := range link.arrivals {
-		unattributed := l.join.unattributed[link.key.linkKey]
-		if link.leaveIndexes[index] == noLeave || !l.isAttributable(link.leaves[link.leaveIndexes[index]], arrival, maxDelay, &unattributed) {
-			l.join.unattributed[link.key.linkKey] = unattributed
+		match := &visitMatch{arrival: arrival, hopCount: 1}
+		matches.byID[arrival.getVisitID()] = match
+		if link.leaveIndexes[index] == noLeave || !isAttributable(link.leaves[link.leaveIndexes[index]], arrival, &match.doubt) {
+			l.addUnattributed(link, match.doubt)
 			continue
 		}
-		match := &visitMatch{leave: link.leaves[link.leaveIndexes[index]], hopCount: 1, isCertain: link.isCertain}
+		match.link, match.leave = link, link.leaves[link.leaveIndexes[index]]
 		if l.events[arrival.eventIndex].GetPeer() != link.key.senderID {
 			match.hopCount = 2
 		}
-		matches[arrival.getVisitID()] = match
 	}
+}
+
+// addUnattributed keeps the leaves of link from counting as lost, because an arrival that may be of any of them is left out.
+func (l *Log) addUnattributed(link *markedLink, doubt unattributedArrivals) {
+	unattributed := l.join.unattributed[link.key.linkKey]
+	unattributed.merge(doubt)
+	l.join.unattributed[link.key.linkKey] = unattributed
 }
 
 // isAttributable reports whether arrival is prompt, or its sender has reported every equal leave that it may be of. It notes in
 // unattributed if that report can still come.
-func (l *Log) isAttributable(leave, arrival timedRecord, maxDelay int64, unattributed *unattributedArrivals) bool {
-	return isPrompt(leave.timeRange, arrival.timeRange) ||
-		!unattributed.awaitSender(leave.epoch, arrival.end) && leave.epoch.hasAllRecords(timeRange{leave.end, arrival.end}) && !l.hasRestartedSince(leave.epoch, arrival.start-maxDelay)
+func isAttributable(leave, arrival timedRecord, unattributed *unattributedArrivals) bool {
+	return isPrompt(leave.timeRange, arrival) ||
+		!unattributed.awaitSender(leave.epoch, arrival.end) && leave.epoch.hasAllRecords(timeRange{leave.end, arrival.end})
 }
 
 // hasAllRecords reports whether e was armed from the start of period on, and has declared no gap that may concern it.
@@ -144,23 +172,23 @@ func (e *Epoch) hasAllRecords(period timeRange) bool {
 	})
 }
 
-// hasRestartedSince reports whether the agent of sender may have replaced that of another epoch at or after startTime. It does not
-// know the keys of its predecessor, whose packets may be of another trace.
-func (l *Log) hasRestartedSince(sender *Epoch, startTime int64) bool {
-	return sender.clock.Latest(sender.facts.GetAgentStartTime()) >= startTime && slices.ContainsFunc(l.epochs[:sender.index], func(other *Epoch) bool {
+// hasPredecessor reports whether the agent of sender may have replaced another. It does not know the keys of that one, whose
+// packets may be of another trace. Each later hop takes equal packets from sender for those of one trace, and marks them all.
+func (l *Log) hasPredecessor(sender *Epoch) bool {
+	return sender.hasPredecessor || slices.ContainsFunc(l.epochs[:sender.index], func(other *Epoch) bool {
 		return other.facts.GetSwitchId() == sender.facts.GetSwitchId()
 	})
 }
 
 // resolveVisit derives the packet ID and the hop index of a visit from its leave, and first those of that leave's visit.
-func (l *Log) resolveVisit(id visitID, matches map[visitID]*visitMatch) joinedVisit {
-	visit, match := id.epoch.visits.joined[id.number], matches[id]
+func (l *Log) resolveVisit(id visitID, matches visitMatches) joinedVisit {
+	visit, match := id.epoch.visits.joined[id.number], matches.byID[id]
 	if match != nil && match.isResolved {
 		return visit
 	}
 	visit.attribution = unknownPacket
 	id.epoch.visits.joined[id.number] = visit
-	if match == nil {
+	if match == nil || match.link == nil {
 		return visit
 	}
 	match.isResolved = true
@@ -168,14 +196,67 @@ func (l *Log) resolveVisit(id visitID, matches map[visitID]*visitMatch) joinedVi
 	if match.leave.visitNumber != 0 {
 		previous = l.resolveVisit(match.leave.getVisitID(), matches)
 	}
-	if previous.attribution != unknownPacket {
+	switch {
+	case l.mayBeForeign(match, matches):
+		l.addUnattributed(match.link, match.doubt)
+	case previous.attribution == unknownPacket:
+		match.doubt = matches.findDoubt(match.leave)
+	default:
 		visit.packetID, visit.hopIndex = previous.packetID, min(previous.hopIndex+match.hopCount, mark.MaxHopIndex)
-		if visit.attribution = previous.attribution; !match.isCertain {
+		if visit.attribution = previous.attribution; !match.link.isCertain {
 			visit.attribution = interchangeablePacket
 		}
 		id.epoch.visits.joined[id.number] = visit
 	}
 	return visit
+}
+
+// findDoubt returns why the visit of leave is left out.
+func (m visitMatches) findDoubt(leave timedRecord) (doubt unattributedArrivals) {
+	if match := m.byID[leave.getVisitID()]; match != nil {
+		doubt = match.doubt
+	}
+	return doubt
+}
+
+// mayBeForeign reports whether the arrival of match is late, and an equal packet that may be of another trace could have caused it:
+// one from before a restart, or one whose visit at the sender is left out. It sets match.foreignEndTime, and notes the cause in match.doubt.
+// The visit of match.leave must be resolved.
+func (l *Log) mayBeForeign(match *visitMatch, matches visitMatches) bool {
+	sender, sendTime := match.leave.epoch, fact.DistantPast
+	if previous := matches.byID[match.leave.getVisitID()]; previous != nil && previous.link != nil {
+		sendTime = previous.foreignEndTime
+	}
+	if l.hasPredecessor(sender) {
+		sendTime = max(sendTime, sender.clock.Latest(sender.facts.GetAgentStartTime()))
+	}
+	match.foreignEndTime = sendTime + matches.maxDelay + min(match.arrival.maxReceiveDelay, maxJoinLag)
+	if isPrompt(match.leave.timeRange, match.arrival) {
+		return false
+	}
+	// The hop between has lost the records that would show which packet it sent, and may have had an equal one from another switch.
+	if match.hopCount > 1 && match.arrival.start > match.leave.end+clockMargin {
+		return true
+	}
+	if match.doubt.followsRestart = match.arrival.start <= match.foreignEndTime; match.doubt.followsRestart {
+		return true
+	}
+	unknown := l.findFirstUnknownLeave(match.link, matches)
+	if unknown == nil || !match.arrival.mayFollow(*unknown) {
+		return false
+	}
+	match.doubt = matches.findDoubt(*unknown)
+	return true
+}
+
+// findFirstUnknownLeave returns the first leave of link whose visit is left out, or nil.
+func (l *Log) findFirstUnknownLeave(link *markedLink, matches visitMatches) *timedRecord {
+	for ; link.knownLeaveCount < len(link.leaves); link.knownLeaveCount++ {
+		if leave := &link.leaves[link.knownLeaveCount]; leave.visitNumber != 0 && l.resolveVisit(leave.getVisitID(), matches).attribution == unknownPacket {
+			return leave
+		}
+	}
+	return nil
 }
 
 // relabelRecord gives held the packet ID and the hop index of visit.

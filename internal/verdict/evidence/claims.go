@@ -157,7 +157,7 @@ func (s *summarizer) withholdUnclaimed(vanished []passage) []passage {
 	if s.log.join.leaves.list == nil {
 		return vanished
 	}
-	unjoinedKeys := s.log.listUnjoinedArrivals()
+	unjoinedKeys := s.log.listUnjoinedArrivals(vanished)
 	return slices.DeleteFunc(vanished, func(mark passage) bool {
 		departure, isCompact := s.describeCompactLeave(mark)
 		unjoined, hasUnjoinedEqual := unjoinedKeys[s.log.makeLinkKey(s.getLoggingSwitchID(mark.from), mark.from.flowIndex, mark.from.fingerprint)]
@@ -173,15 +173,15 @@ func (s *summarizer) withholdUnclaimed(vanished []passage) []passage {
 		}
 		check := s.checkClaim(receiver, &departure)
 		if check == pb.MarkCheck_marks_unchecked && hasUnjoinedEqual {
-			check = s.explainUnjoinedArrival(unjoined)
+			check = s.explainUnjoinedArrival(departure.SenderID, unjoined)
 		}
 		mark.from.setMarkCheck(check)
 		return check != pb.MarkCheck_marks_unchecked
 	})
 }
 
-// explainUnjoinedArrival returns the pb.MarkCheck of a mark that may be an arrival which has not joined it.
-func (s *summarizer) explainUnjoinedArrival(unattributed unattributedArrivals) pb.MarkCheck {
+// explainUnjoinedArrival returns the pb.MarkCheck of a mark from senderID that may be an arrival which has not joined it.
+func (s *summarizer) explainUnjoinedArrival(senderID string, unattributed unattributedArrivals) pb.MarkCheck {
 	if sender := unattributed.sender; sender != nil && s.findHop(sender.facts.GetSwitchId()).GetCurrentEpoch() == sender.ID() {
 		sender.queries.dueTime = max(sender.queries.dueTime, unattributed.dueTime)
 		return pb.MarkCheck_sender_awaited
@@ -190,6 +190,9 @@ func (s *summarizer) explainUnjoinedArrival(unattributed unattributedArrivals) p
 		if epoch.HasStaleWatermark() && s.findHop(epoch.facts.GetSwitchId()).GetCurrentEpoch() == epoch.ID() {
 			return pb.MarkCheck_claim_awaited
 		}
+	}
+	if unattributed.followsRestart || unattributed.sender != nil && unattributed.sender.facts.GetSwitchId() != senderID {
+		return pb.MarkCheck_arrival_after_restart
 	}
 	if unattributed.hasWaitedLong {
 		return pb.MarkCheck_arrival_stalled

@@ -33,11 +33,11 @@ type Epoch struct {
 	requestedReadings []requestedReading
 	// hopSnapshots are ordered by time.
 	hopSnapshots []hopSnapshot
-	// hasFingerprints is that of the latest status.
-	hasFingerprints bool
-	queries         queryState
-	claims          claimState
-	visits          epochVisits
+	// hasFingerprints and hasPredecessor are those of the latest status.
+	hasFingerprints, hasPredecessor bool
+	queries                         queryState
+	claims                          claimState
+	visits                          epochVisits
 	// end is set once a later agent has said how the epoch ended.
 	end *pb.EndedEpoch
 	// lastLeaveTime is the time of the latest leave to a tunnel, and lastMarkTime of the latest arrive from a port.

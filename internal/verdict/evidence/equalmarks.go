@@ -22,7 +22,19 @@ type timedRecord struct {
 	timeRange
 	// minArrivalTime is set on a leave. No arrival of it, or of a later equal leave, is earlier.
 	minArrivalTime int64
+	// An arrival has waited in its hop for a time between these two.
+	minReceiveDelay, maxReceiveDelay int64
 }
+
+// setReceiveDelays sets the delays of r to those that arrive discloses.
+func (r *timedRecord) setReceiveDelays(arrive *pb.Event) {
+	if r.maxReceiveDelay = computeMaxReceiveDelay(arrive); r.maxReceiveDelay != fact.DistantFuture {
+		r.minReceiveDelay = r.maxReceiveDelay / 2
+	}
+}
+
+// getLatestReachTime returns a time at which the arrival r had reached its hop.
+func (r timedRecord) getLatestReachTime() int64 { return r.end - r.minReceiveDelay }
 
 func (r timedRecord) getEstimate() int64 { return r.start + (r.end-r.start)/2 }
 
@@ -33,7 +45,9 @@ func (r timedRecord) measureDistance(other timedRecord) int64 {
 func (r timedRecord) getVisitID() visitID { return visitID{r.epoch, r.visitNumber} }
 
 // mayFollow reports whether the clocks allow that the arrival r is of leave.
-func (r timedRecord) mayFollow(leave timedRecord) bool { return r.end >= leave.minArrivalTime }
+func (r timedRecord) mayFollow(leave timedRecord) bool {
+	return r.getLatestReachTime() >= leave.minArrivalTime
+}
 
 // equalMarksKey identifies the packets with one linkKey that were sent to peer.
 type equalMarksKey struct {
@@ -49,6 +63,8 @@ type markedLink struct {
 	leaveIndexes []int
 	// isCertain is false if the times do not show which leaves have no arrival.
 	isCertain bool
+	// The first knownLeaveCount leaves are known to have a packet ID.
+	knownLeaveCount int
 	// successors are the links on which the packets of arrivals left.
 	successors []*markedLink
 }
@@ -111,7 +127,7 @@ func (c *leaveChoice) computeCosts(leaves []timedRecord, arrival timedRecord, pr
 // findNearestLeave returns the index of the leave that arrival may follow and that is nearest to it in time, or noLeave.
 // isClear is set if the clocks allow no other.
 func findNearestLeave(leaves []timedRecord, arrival timedRecord) (nearest int, isClear bool) {
-	possibleCount, _ := slices.BinarySearchFunc(leaves, arrival.end+1, func(leave timedRecord, target int64) int { return cmp.Compare(leave.minArrivalTime, target) })
+	possibleCount, _ := slices.BinarySearchFunc(leaves, arrival.getLatestReachTime()+1, func(leave timedRecord, target int64) int { return cmp.Compare(leave.minArrivalTime, target) })
 	if leaves = leaves[:possibleCount]; len(leaves) == 0 {
 		return noLeave, true
 	}

@@ -47,6 +47,9 @@ type epochVisits struct {
 	// unjoined is ordered by sequence number.
 	unjoined []visitRecord
 	joined   map[mark.PacketID]joinedVisit
+	// None of the first leavelessCount of unjoined had a possible leave when the log had leaveCount leaves and epochCount epochs.
+	// A link whose packets all have false marks would otherwise cost each batch a pass over all their visits.
+	leavelessCount, leaveCount, epochCount int
 }
 
 // joinState is the part of a Log for the compact mark.
@@ -89,6 +92,7 @@ func (l *Log) addVisitRecord(epoch *Epoch, added visitRecord, remainingCount int
 	if index > 0 && v.unjoined[index-1].sequence > added.sequence {
 		index, _ = v.search(added.sequence)
 	}
+	v.leavelessCount = min(v.leavelessCount, index)
 	v.unjoined = slices.Insert(slices.Grow(v.unjoined, remainingCount), index, added)
 	epoch.accounted = epoch.accounted.add(span{added.sequence, added.sequence + 1})
 	l.join.unjoinedCount++
@@ -116,23 +120,33 @@ func (l *Log) joinVisits() (hasJoined bool) {
 
 func (l *Log) joinEpochVisits(epoch *Epoch) {
 	v := &epoch.visits
-	remaining, run := v.unjoined[:0], recordRun{epochIndex: epoch.index}
+	if v.leaveCount != len(l.join.leaves.list) || v.epochCount != len(l.epochs) {
+		v.leavelessCount, v.leaveCount, v.epochCount = 0, len(l.join.leaves.list), len(l.epochs)
+	}
+	remaining, untried, run := v.unjoined[:v.leavelessCount], v.unjoined[v.leavelessCount:], recordRun{epochIndex: epoch.index}
 	// recentEvents has the latest event of each kind, and its index in the log.
 	var recentEvents [pb.EventKind_error + 1]struct {
 		event *pb.Event
 		index uint16
 	}
-	for index, held := range v.unjoined {
+	for index, held := range untried {
 		visit, isJoined := v.joined[held.packetID]
+		hasLeaves := isJoined
 		if !isJoined && held.event.GetKind() == pb.EventKind_arrive {
-			visit, isJoined = l.joinArrive(epoch, &held)
+			leaves, hopCount := l.findPossibleLeaves(&held)
+			if hasLeaves = len(leaves) > 0; hasLeaves {
+				visit, isJoined = l.joinArrive(epoch, &held, leaves, hopCount)
+			}
 		}
 		if !isJoined || len(l.events)+2 > maxTableSize {
+			if !hasLeaves && v.leavelessCount == len(remaining) {
+				v.leavelessCount++
+			}
 			remaining = append(remaining, held)
 			continue
 		}
 		if run.records == nil {
-			run.firstSequence, run.records = held.sequence, make([]storedRecord, 0, len(v.unjoined)-index)
+			run.firstSequence, run.records = held.sequence, make([]storedRecord, 0, len(untried)-index)
 		} else if held.sequence != run.firstSequence+uint32(len(run.records)) {
 			l.addRun(epoch, run)
 			run.firstSequence, run.records = held.sequence, run.records[len(run.records):]
@@ -163,23 +177,26 @@ func (l *Log) internEventAt(event *pb.Event, hopIndex uint32) uint16 {
 	return l.internEvent(event)
 }
 
-// joinArrive joins the visit of arrive to the nearest leave that has its key. attributeVisits may correct that.
-func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord) (visit joinedVisit, isJoined bool) {
+// findPossibleLeaves returns the leaves with the key of arrive, which are hopCount hops earlier. The result is valid as that of findLeaves.
+func (l *Log) findPossibleLeaves(arrive *visitRecord) (leaves []*compactLeave, hopCount uint32) {
+	key := l.makeLinkKey(arrive.event.GetPeer(), arrive.flowIndex, arrive.fingerprint)
+	if leaves = l.findLeaves(key); len(leaves) > 0 {
+		return leaves, 1
+	}
+	if inbound := l.findInboundLeave(key); inbound != nil {
+		return []*compactLeave{inbound}, 2
+	}
+	return nil, 0
+}
+
+// joinArrive joins the visit of arrive to the nearest of leaves that has its hop limit. attributeVisits may correct that.
+func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord, leaves []*compactLeave, hopCount uint32) (visit joinedVisit, isJoined bool) {
 	visit = joinedVisit{sequence: arrive.sequence, time: arrive.time}
 	if isSafe := epoch.clock.IsKnown() && !visit.contradicts(epoch.Watermark()); !isSafe && !l.join.isDecided {
 		return visit, false
 	}
-	key := l.makeLinkKey(arrive.event.GetPeer(), arrive.flowIndex, arrive.fingerprint)
-	leaves, hopCount := l.findLeaves(key), uint32(1)
-	if len(leaves) == 0 {
-		inbound := l.findInboundLeave(key)
-		if inbound == nil {
-			return visit, false
-		}
-		leaves, hopCount = []*compactLeave{inbound}, 2
-	}
-	arrival := epoch.findTimeRange(arrive.time)
-	earliest := arrival.start - computeMaxReceiveDelay(arrive.event)
+	arrival := timedRecord{timeRange: epoch.findTimeRange(arrive.time), maxReceiveDelay: computeMaxReceiveDelay(arrive.event)}
+	earliest := arrival.start - arrival.maxReceiveDelay
 	var minDistance int64
 	var nearest *compactLeave
 	var nearestTime timeRange
@@ -187,7 +204,8 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord) (visit joinedVisit, 
 		leaveTime := l.findLeaveTime(leave)
 		lead, lag := leaveTime.end-earliest, arrival.end-leaveTime.start
 		isInWindow := l.epochs[leave.epochIndex].clock.IsKnown() && lead <= maxJoinLead && lag <= maxJoinLag
-		if distance := max(lead, lag); (isInWindow || l.join.isDecided) && (!isJoined || distance < minDistance) {
+		isOtherTurn := hopCount == 1 && leave.hopLimit != arrive.hopLimit && leave.hopLimit != 0 && arrive.hopLimit != 0
+		if distance := max(lead, lag); !isOtherTurn && (isInWindow || l.join.isDecided) && (!isJoined || distance < minDistance) {
 			nearest, nearestTime, minDistance, isJoined = leave, leaveTime, distance, true
 		}
 	}
@@ -217,17 +235,22 @@ func (v *epochVisits) contradicts(watermark *pb.Watermark) bool {
 	return false
 }
 
-// listUnjoinedArrivals returns the keys of the visits that have joined no leave, or possibly the wrong one.
-func (l *Log) listUnjoinedArrivals() map[linkKey]unattributedArrivals {
+// listUnjoinedArrivals returns the keys of the visits that have joined no leave, or possibly the wrong one. It may omit
+// those that equal none of vanished.
+func (l *Log) listUnjoinedArrivals(vanished []passage) map[linkKey]unattributedArrivals {
 	keys := map[linkKey]unattributedArrivals{}
 	if l.join.hasStaleHopIndexes {
 		for key := range l.listLeaveKeys {
 			keys[key] = unattributedArrivals{}
 		}
 	}
+	fingerprints := map[uint32]bool{}
+	for index := 0; index < len(vanished) && l.join.unjoinedCount > 0; index++ {
+		fingerprints[vanished[index].from.fingerprint] = true
+	}
 	for _, epoch := range l.epochs {
-		for index := range epoch.visits.unjoined {
-			if held := &epoch.visits.unjoined[index]; held.event.GetKind() == pb.EventKind_arrive {
+		for index := 0; index < len(epoch.visits.unjoined) && len(fingerprints) > 0; index++ {
+			if held := &epoch.visits.unjoined[index]; fingerprints[held.fingerprint] && held.event.GetKind() == pb.EventKind_arrive {
 				key := l.makeLinkKey(held.event.GetPeer(), held.flowIndex, held.fingerprint)
 				keys[key] = unattributedArrivals{hasWaitedLong: keys[key].hasWaitedLong || computeMaxReceiveDelay(held.event) > maxJoinLead}
 			}

@@ -234,8 +234,22 @@ func TestHopLimitSeparatesTheTurnsOfALoop(t *testing.T) {
 			hopIndexes = append(hopIndexes, log.events[held.eventIndex].GetHopIndex())
 		}
 		// A leave whose arrival is left out must not count as lost.
-		if isWithheld := len(log.listUnjoinedArrivals()) > 0; !slices.Equal(hopIndexes, testCase.expectedIndexes) || isWithheld != (len(hopIndexes) == 1) {
+		if isWithheld := len(log.listUnjoinedArrivals(nil)) > 0; !slices.Equal(hopIndexes, testCase.expectedIndexes) || isWithheld != (len(hopIndexes) == 1) {
 			t.Errorf("%s: hop indexes = %v and withheld = %t, expected %v, and withheld only without arrivals", name, hopIndexes, isWithheld, testCase.expectedIndexes)
+		}
+	}
+}
+
+// Every packet of the link has a false mark, so each batch brings one more visit that joins no leave.
+func BenchmarkBatchesOfFalseMarks(b *testing.B) {
+	const batchCount = 10_000
+	arrive := &pb.Event{Kind: pb.EventKind_arrive, Link: pb.Link_vxlan, Peer: "a", HopIndex: 1}
+	for b.Loop() {
+		log := &Log{}
+		testrequire.NoError(b, log.AddStatus("b", &pb.HopStatus{Epoch: 1, State: pb.ArmState_armed}, 0))
+		for sequence := range uint32(batchCount) {
+			record := wire.Record{Time: leaveTime, Sequence: sequence, PacketID: mark.FirstVisitNumber + mark.PacketID(sequence), Fingerprint: sequence + 1}
+			testrequire.NoError(b, log.AddBatch("b", makeBatch(record, arrive)))
 		}
 	}
 }

@@ -210,15 +210,16 @@ func (s *summarizer) checkStripping(link *suspectLink, receiver *Epoch, mark pas
 		return false
 	}
 	sender, equal := s.log.epochs[mark.from.epochIndex], s.findLeaveSpan(mark)
-	leaveTime := equal.firstTime
-	sent := s.ask(queryKey{s.getDepartureClass(mark), sender, leaveTime, equal.lastTime, purpose}, func() (start, end int64) {
-		return leaveTime - s.getMaxDelay(), sender.clock.FindTimeAfter(receiver.clock.Latest(arrivals.message.GetEnd()))
+	// arrivals begins with the visit of mark, which may have been long before its leave.
+	startTime := min(equal.firstTime, sender.clock.FindTimeBefore(equal.startTime))
+	sent := s.ask(queryKey{s.getDepartureClass(mark), sender, equal.firstTime, equal.lastTime, purpose}, func() (start, end int64) {
+		return startTime - s.getMaxDelay(), sender.clock.FindTimeAfter(receiver.clock.Latest(arrivals.message.GetEnd()))
 	})
 	switch {
 	case sent == nil:
 	case sent.answer == nil || arrivals.answer == nil:
 		mark.from.raiseMarkCheck(pb.MarkCheck_fingerprint_awaited)
-	case sent.getMaxCount() == 0 && sent.isComplete(leaveTime-s.measureLongestWait(link)):
+	case sent.getMaxCount() == 0 && sent.isComplete(max(sent.message.GetStart(), startTime-s.measureLongestWait(link))):
 		mark.from.raiseMarkCheck(pb.MarkCheck_marks_stripped)
 		if ends := [2]string{link.senderID, link.receiverID}; !slices.Contains(s.log.strippingLinks, ends) {
 			s.log.strippingLinks = append(s.log.strippingLinks, ends)
@@ -229,7 +230,11 @@ func (s *summarizer) checkStripping(link *suspectLink, receiver *Epoch, mark pas
 }
 
 // measureLongestWait returns how long after its departure an unmarked packet of link may be dated, if it waits in the receive queue as long as a mark did.
+// A queue that has overflowed may have let no mark through.
 func (s *summarizer) measureLongestWait(link *suspectLink) int64 {
+	if s.sumReceiveDrops(link.receiverID) > 0 {
+		return s.getMaxDelay()
+	}
 	var receiveDelay int64
 	for _, event := range s.log.events {
 		if event.GetPeer() == link.senderID {

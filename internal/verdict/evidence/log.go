@@ -163,7 +163,7 @@ func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime time
 		ReplyTime: status.GetReplyTime(), ResponseTime: int64(responseTime),
 	}
 	epoch.addClockSample(sample)
-	epoch.hasFingerprints = status.GetHasFingerprints()
+	epoch.hasFingerprints, epoch.hasPredecessor = status.GetHasFingerprints(), status.GetHasPredecessor()
 	epoch.facts.AgentStartTime, epoch.facts.DatapathUptime = status.GetAgentStartTime(), status.GetDatapathUptime()
 	epoch.facts.HasLossSign = epoch.facts.GetHasLossSign() || status.GetSuspectsLoss() || status.GetDeliveryGapCount() > 0
 	if status.GetState() == pb.ArmState_armed {

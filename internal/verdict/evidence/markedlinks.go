@@ -58,6 +58,10 @@ func (l *Log) collectMarkedLinks() (links []*markedLink) {
 			l.addArrivalWithoutLeave(key, arrival, candidates)
 			continue
 		}
+		if count := len(link.arrivals); count > 0 {
+			// matchInOrder requires that an arrival may follow each leave that the previous one may.
+			arrival.minReceiveDelay = max(0, min(arrival.minReceiveDelay, arrival.end-link.arrivals[count-1].getLatestReachTime()))
+		}
 		link.arrivals, entryLinks[arrival.getVisitID()] = append(link.arrivals, arrival), link
 	}
 	for index, leave := range leaves {
@@ -133,7 +137,7 @@ func (l *Log) listTimedRecords() (leaves, arrivals []timedRecord) {
 				if known, isKnown := startTimes[makeVisitKey(timed)]; !isKnown || timed.start < known {
 					startTimes[makeVisitKey(timed)] = timed.start
 				}
-				if held.visitNumber != 0 {
+				if timed.setReceiveDelays(event); held.visitNumber != 0 {
 					arrivals = append(arrivals, timed)
 				}
 			}

@@ -123,6 +123,7 @@ var markCheckWording = map[pb.MarkCheck]string{
 	pb.MarkCheck_sender_awaited:          "nothing yet: an equal packet arrived, and the sender has not reported whether it sent another",
 	pb.MarkCheck_arrival_unattributed:    "nothing: an equal packet arrived, and may be another one",
 	pb.MarkCheck_arrival_stalled:         "nothing: an equal packet waited in the receiver for so long that it may be another one",
+	pb.MarkCheck_arrival_after_restart:   "nothing: an equal packet arrived late and just after a restart, and may be of another trace",
 	pb.MarkCheck_marks_stripped:          "packets arrive without their marks",
 	pb.MarkCheck_only_marked_lost:        "only marked packets are lost",
 }

@@ -32,6 +32,9 @@ var arrivalsAttributed = premise[packetQuestion]{"ArrivalsAttributed", pb.Inconc
 	switch check := q.last.GetMarkCheck(); {
 	case check == pb.MarkCheck_arrival_stalled:
 		return q.receiver.Fail(q.getLinkFact(fact.Stalled, q.receiver, q.receiver))
+	case check == pb.MarkCheck_arrival_after_restart:
+		restarted := q.findLastStartedHop()
+		return restarted.Fail(restarted.FindCause(fact.Always, fact.Restarted))
 	case check != pb.MarkCheck_sender_awaited && check != pb.MarkCheck_arrival_unattributed:
 		return fact.Result{}
 	case q.epoch.HasEnded():
@@ -40,9 +43,23 @@ var arrivalsAttributed = premise[packetQuestion]{"ArrivalsAttributed", pb.Inconc
 		return q.epoch.Hop.Await(fact.DistantFuture)
 	}
 	cause := cmp.Or(q.epoch.Hop.FindCause(fact.Always, fact.Restarted, fact.Overflowed),
-		q.receiver.FindCause(fact.Always, fact.Stalled, fact.Overflowed, fact.Restarted), q.FindOutage(fact.Always))
-	if cause != nil && cause.SwitchID == q.epoch.GetSwitchId() {
-		return q.epoch.Hop.Fail(cause)
+		q.receiver.FindCause(fact.Always, fact.Stalled, fact.Overflowed, fact.Restarted), q.FindOutage(fact.Always),
+		// An equal packet may have passed an earlier hop, or the sender, without a record.
+		q.FindCause(fact.Restarted), q.epoch.Hop.FindCause(fact.Interval{Start: fact.NewCollectorTime(q.Evidence.GetSubmitTime()), End: fact.Always.End}, fact.Unarmed))
+	if cause != nil && cause.SwitchID != "" {
+		return q.GetHop(cause.SwitchID).Fail(cause)
 	}
 	return q.receiver.Fail(cause)
 }}
+
+// findLastStartedHop returns the hop whose agent started last.
+func (q *packetQuestion) findLastStartedHop() *fact.Hop {
+	last, lastTime := q.epoch.Hop, fact.DistantPast
+	for index := range q.Epochs {
+		epoch := &q.Epochs[index]
+		if startTime := epoch.Clock.Earliest(epoch.GetAgentStartTime()); epoch.Clock.IsKnown() && startTime > lastTime {
+			last, lastTime = epoch.Hop, startTime
+		}
+	}
+	return last
+}

@@ -1200,6 +1200,8 @@ type HopStatus struct {
 	AgentStartTime int64 `protobuf:"varint,14,opt,name=agent_start_time,json=agentStartTime,proto3" json:"agent_start_time,omitempty"`
 	// For how long the datapath had been running without interruption at agent_start_time. 0 if that is unknown.
 	DatapathUptime int64 `protobuf:"varint,60,opt,name=datapath_uptime,json=datapathUptime,proto3" json:"datapath_uptime,omitempty"`
+	// An earlier agent has used the record memory. This one does not know to which packets that one gave the compact mark.
+	HasPredecessor bool `protobuf:"varint,390,opt,name=has_predecessor,json=hasPredecessor,proto3" json:"has_predecessor,omitempty"`
 	// The reply to a Release that would have discarded records. No other field but tag is set.
 	ReleaseDeclined bool `protobuf:"varint,15,opt,name=release_declined,json=releaseDeclined,proto3" json:"release_declined,omitempty"`
 	// The epochs of earlier agents whose records the hop still holds. Fetch gets them.
@@ -1388,6 +1390,13 @@ func (x *HopStatus) GetDatapathUptime() int64 {
 		return x.DatapathUptime
 	}
 	return 0
+}
+
+func (x *HopStatus) GetHasPredecessor() bool {
+	if x != nil {
+		return x.HasPredecessor
+	}
+	return false
 }
 
 func (x *HopStatus) GetReleaseDeclined() bool {
@@ -2116,7 +2125,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\xf3\r\n" +
+	"\x14_stored_record_count\"\x9d\x0e\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -2136,7 +2145,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\bsamplers\x18\f \x03(\v2\x1a.hoptrace.v1.SamplerStatusR\bsamplers\x12#\n" +
 	"\rcounter_error\x18\r \x01(\tR\fcounterError\x12(\n" +
 	"\x10agent_start_time\x18\x0e \x01(\x03R\x0eagentStartTime\x12'\n" +
-	"\x0fdatapath_uptime\x18< \x01(\x03R\x0edatapathUptime\x12)\n" +
+	"\x0fdatapath_uptime\x18< \x01(\x03R\x0edatapathUptime\x12(\n" +
+	"\x0fhas_predecessor\x18\x86\x03 \x01(\bR\x0ehasPredecessor\x12)\n" +
 	"\x10release_declined\x18\x0f \x01(\bR\x0freleaseDeclined\x12:\n" +
 	"\fended_epochs\x18\x15 \x03(\v2\x17.hoptrace.v1.EndedEpochR\vendedEpochs\x12)\n" +
 	"\x10protocol_version\x18\x18 \x01(\rR\x0fprotocolVersion\x12-\n" +

@@ -115,6 +115,8 @@ const (
 	MarkCheck_arrival_unattributed MarkCheck = 134
 	// The same, because it waited in the receiver for so long that it may be of another trace.
 	MarkCheck_arrival_stalled MarkCheck = 135
+	// The same, because an agent on its way had just restarted, and its predecessor may have marked it for another trace.
+	MarkCheck_arrival_after_restart MarkCheck = 136
 )
 
 // Enum value maps for MarkCheck.
@@ -136,6 +138,7 @@ var (
 		133: "sender_awaited",
 		134: "arrival_unattributed",
 		135: "arrival_stalled",
+		136: "arrival_after_restart",
 	}
 	MarkCheck_value = map[string]int32{
 		"marks_unchecked":         0,
@@ -154,6 +157,7 @@ var (
 		"sender_awaited":          133,
 		"arrival_unattributed":    134,
 		"arrival_stalled":         135,
+		"arrival_after_restart":   136,
 	}
 )
 
@@ -2628,7 +2632,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"path_scope\x10\x03\x12\x0e\n" +
 	"\n" +
-	"span_scope\x10\x04*\xff\x02\n" +
+	"span_scope\x10\x04*\x9b\x03\n" +
 	"\tMarkCheck\x12\x13\n" +
 	"\x0fmarks_unchecked\x10\x00\x12\x12\n" +
 	"\x0ecounts_balance\x10\x01\x12\x13\n" +
@@ -2645,7 +2649,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x10claim_incomplete\x10\x84\x01\x12\x13\n" +
 	"\x0esender_awaited\x10\x85\x01\x12\x19\n" +
 	"\x14arrival_unattributed\x10\x86\x01\x12\x14\n" +
-	"\x0farrival_stalled\x10\x87\x01*\xee\x01\n" +
+	"\x0farrival_stalled\x10\x87\x01\x12\x1a\n" +
+	"\x15arrival_after_restart\x10\x88\x01*\xee\x01\n" +
 	"\bEndCause\x12\x19\n" +
 	"\x15end_cause_unspecified\x10\x00\x12\x13\n" +
 	"\x0fsample_complete\x10\x01\x12\x0e\n" +

@@ -26,16 +26,16 @@ const (
 	compactVisitFlags = 0x01
 	// A peer may send one compact mark in each compactArrivalInterval, with bursts of compactArrivalBurst.
 	compactArrivalInterval, compactArrivalBurst = 100 * time.Microsecond, 200 * time.Millisecond
-	// anySwitch is the compactKey.SwitchHash of a packet as it came from a port.
-	anySwitch = 0
+	// These are the values of compactKey.Side: the packet as it came from a port, and as it leaves to a tunnel.
+	portSide, tunnelSide = 0, 1
 )
 
-// compactKey identifies the packets to one switch that the receiver cannot tell apart.
+// compactKey identifies the packets that a receiver cannot tell apart.
 type compactKey struct {
-	SwitchHash, PacketHash uint64
+	Side, PacketHash uint64
 }
 
-// compactKeyUse reserves a compactKey for the packets with one slot.Owner, until ExpiryTime.
+// compactKeyUse reserves a compactKey for the packets with one owner, until ExpiryTime.
 type compactKeyUse struct {
 	ExpiryTime, Owner uint64
 }
@@ -96,13 +96,13 @@ func (a assembler) setOuterLifetime(p *parser, event bpf.Memory, lifetime bpf.Va
 
 // hashPacket returns the compactKey.PacketHash of event. Fingerprints alone would collide on a busy gateway.
 func (a assembler) hashPacket(event bpf.Memory) bpf.Memory {
-	state := mixWord(getScope(event).ShiftLeft(32).Or(event.Field("Fingerprint")), bpf.Constant(0))
+	state := mixWord(getScope(event).ShiftLeft(32).Or(event.Field("Fingerprint")), event.Field("Lifetime"))
 	return a.Save(mixBytes(state, event.Field("Source"), event.Field("Destination")))
 }
 
-func (a assembler) makeCompactKey(switchHash, packetHash bpf.Operand) bpf.Memory {
+func (a assembler) makeCompactKey(side int, packetHash bpf.Operand) bpf.Memory {
 	key := bpf.Declare[compactKey](a.Builder)
-	a.Set(key.Field("SwitchHash"), switchHash)
+	a.Set(key.Field("Side"), bpf.Constant(side))
 	a.Set(key.Field("PacketHash"), packetHash)
 	return key
 }
@@ -115,24 +115,26 @@ func (a assembler) requireFreeKey(event, key bpf.Memory, owner bpf.Operand, take
 	})
 }
 
-// reserveCompactKey reserves key for the packet of event, which has the slot found. It jumps to refused if another owner has
+// findOwner returns the owner of the tunnel key of event, which has the slot found. The key of a fragment belongs to one packet,
+// because the fragments of two equal ones could be combined.
+func (a assembler) findOwner(event, found bpf.Memory) bpf.Memory {
+	owner := a.Save(found.Field("Owner").Value)
+	a.If(event.Field("FragmentOffset").Or(event.Field("FragmentLength")).IsNot(0), func() { a.Set(owner, mixBytes(owner.Value, found.Field("Mark"))) })
+	return owner
+}
+
+// reserveCompactKey reserves key for owner and the packet of event. It jumps to refused if another owner has
 // the key, or the table is full. The reservation covers the packet's time in a qdisc, and confirmCompactMark shortens it.
-func (a assembler) reserveCompactKey(event, found, key bpf.Memory, refused bpf.Label) {
+func (a assembler) reserveCompactKey(event, key, owner bpf.Memory, refused bpf.Label) {
 	a.Block(func(reserved bpf.Label) {
 		use := bpf.Declare[compactKeyUse](a.Builder)
 		a.Set(use.Field("ExpiryTime"), event.Field("Time").Add(bpf.Constant(QueueTimeout+mark.CompactKeyLifetime)))
-		a.Set(use.Field("Owner"), found.Field("Owner"))
+		a.Set(use.Field("Owner"), owner)
 		isStored := func(flags ebpf.MapUpdateFlags) bpf.Condition {
 			return a.Call(asm.FnMapUpdateElem, bpf.Map(a.tables.compactKeys), key.Address(), use.Address(), bpf.Constant(uint64(flags))).Is(0)
 		}
 		// Of two owners that find a key free at once, only one adds it.
 		a.JumpIf(reserved, isStored(ebpf.UpdateNoExist))
-		// A packet that arrived with the key that it leaves with has come back, as in a routing loop, and keeps its trace.
-		a.If(found.Field("Owner").Equals(key.Field("PacketHash")), func() {
-			earlier := bpf.Lookup[compactKeyUse](a.Builder, a.tables.compactKeys, key, refused)
-			a.If(earlier.Field("ExpiryTime").IsAbove(event.Field("Time")), func() { a.Set(found.Field("Owner"), earlier.Field("Owner")) })
-			a.Set(use.Field("Owner"), found.Field("Owner"))
-		})
 		a.requireFreeKey(event, key, use.Field("Owner"), refused)
 		a.JumpIf(refused, bpf.Not(isStored(ebpf.UpdateExist)))
 	})
@@ -143,16 +145,16 @@ func (a assembler) reserveCompactKey(event, found, key bpf.Memory, refused bpf.L
 func (a assembler) sendCompactMark(p *parser, event, found bpf.Memory) {
 	a.Block(func(end bpf.Label) {
 		a.JumpIf(end, event.Field("OrdinaryLifetime").Is(0), bpf.Not(event.Field("OuterLifetime").IsAbove(bpf.Constant(maxRouterCount))), mayArriveAsCompact(event))
-		switchHash := bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), end).Field("SwitchHash")
+		bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), end)
 		a.If(isOffloaded(event), func() { a.splitBuffer(event, end) })
 		a.setFingerprint(p, event)
 		a.JumpIf(end, event.Field("Fingerprint").Is(0))
 		a.Block(func(bpf.Label) {
-			a.reserveCompactKey(event, found, a.makeCompactKey(switchHash, a.hashPacket(event)), end)
+			a.reserveCompactKey(event, a.makeCompactKey(tunnelSide, a.hashPacket(event)), a.findOwner(event, found), end)
 		})
 		a.setOuterLifetime(p, event, bpf.Constant(mark.CompactTTL))
 		a.JumpIf(end, found.Field("PortPacketHash").Is(0))
-		a.reserveCompactKey(event, found, a.makeCompactKey(bpf.Constant(anySwitch), found.Field("PortPacketHash")), end)
+		a.reserveCompactKey(event, a.makeCompactKey(portSide, found.Field("PortPacketHash")), found.Field("Owner"), end)
 	})
 }
 
@@ -160,7 +162,7 @@ func (a assembler) sendCompactMark(p *parser, event, found bpf.Memory) {
 // another trace than that of the sampler chosen. This one would probably have to leave without.
 func (a assembler) requireFreePortKey(event, chosen bpf.Memory, taken bpf.Label) {
 	a.Block(func(bpf.Label) {
-		a.requireFreeKey(event, a.makeCompactKey(bpf.Constant(anySwitch), a.hashPacket(event)), getTagOwner(chosen.Field("TagField")), taken)
+		a.requireFreeKey(event, a.makeCompactKey(portSide, a.hashPacket(event)), getTagOwner(chosen.Field("TagField")), taken)
 	})
 }
 
@@ -173,9 +175,10 @@ func getTagOwner(tagField bpf.Memory) bpf.Value {
 func (a assembler) confirmCompactMark(event, found bpf.Memory) {
 	a.Block(func(end bpf.Label) {
 		a.JumpIf(end, event.Field("OuterLifetime").IsNot(mark.CompactTTL))
-		switchHash := bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), end).Field("SwitchHash")
-		use := bpf.Lookup[compactKeyUse](a.Builder, a.tables.compactKeys, a.makeCompactKey(switchHash, a.hashPacket(event)), end)
-		a.JumpIf(end, use.Field("Owner").DiffersFrom(found.Field("Owner")))
+		bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), end)
+		owner := a.findOwner(event, found)
+		use := bpf.Lookup[compactKeyUse](a.Builder, a.tables.compactKeys, a.makeCompactKey(tunnelSide, a.hashPacket(event)), end)
+		a.JumpIf(end, use.Field("Owner").DiffersFrom(owner))
 		a.Set(use.Field("ExpiryTime"), event.Field("Time").Add(bpf.Constant(mark.CompactKeyLifetime)))
 		a.Set(event.Field("HasCompactMark"), bpf.Constant(1))
 	})
@@ -205,10 +208,11 @@ func (a assembler) followCompactArrival(p *parser, event bpf.Memory, reported bp
 			a.Set(visit.Field("Flags"), bpf.Constant(compactVisitFlags))
 			a.Set(visit.Field("HopIndex"), bpf.Constant(mark.MaxHopIndex))
 			a.Block(func(bpf.Label) {
+				senderHash := a.Save(bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), unfollowed).Field("SwitchHash").Value)
 				a.Set(visit.Field("Checksum"), a.FetchAndAdd(a.getGlobal("CompactVisitCount"), bpf.Constant(1)))
 				opened := a.findFreeSlot(event, unfollowed)
 				a.openSlot(event, opened)
-				a.Set(opened.Field("Owner"), a.hashPacket(event))
+				a.Set(opened.Field("Owner"), a.hashPacket(event).Xor(senderHash))
 				a.addPendingSegment(event, opened)
 			})
 			a.Set(event.Field("HasCompactMark"), bpf.Constant(1))

@@ -213,8 +213,8 @@ type slot struct {
 	ExpiryTime, QueuedCopyCount uint64
 	// PortPacketHash is the compactKey.PacketHash with which the packet came from a port, or 0.
 	PortPacketHash uint64
-	// Owner is the tag, or else the compactKey.PacketHash with which the packet arrived. Equal packets take the compact mark only
-	// if they have one owner.
+	// Owner is the tag, or else a hash of the sender and the compactKey.PacketHash with which the packet arrived. Equal packets take
+	// the compact mark only if they have one owner.
 	Owner uint64
 	// EntryPoint is where the packet entered the host. The flow counter there had at least EntryCount once it had counted the packet.
 	EntryPoint Point

@@ -24,7 +24,7 @@ type peer struct {
 	LargeEventTime, MarkedEventTime uint64
 	// IsMultipath is 1 if the route depends on the UDP source port.
 	IsMultipath uint64
-	// SwitchHash is equal for the addresses of one switch, and is never anySwitch.
+	// SwitchHash is equal for the addresses of one switch.
 	SwitchHash uint64
 	// NextCompactTime is when the token bucket of its compact marks is full again.
 	NextCompactTime uint64
@@ -93,7 +93,7 @@ func (h *Hooks) setPeerLocked(address netip.Addr, path Path) error {
 		headerSize = ipv4HeaderSize + udpHeaderSize
 	}
 	value := peer{MaxMarkedSize: uint32(max(0, path.MaxMarkedSize-headerSize)), MeasuredMTU: uint32(max(0, path.MeasuredMTU-headerSize))}
-	value.SwitchHash = maphash.String(switchSeed, h.peers.switchIDs[address]) | 1
+	value.SwitchHash = maphash.String(switchSeed, h.peers.switchIDs[address])
 	if h.peers.isMultipath[address] {
 		value.IsMultipath = 1
 	}
