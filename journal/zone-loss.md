@@ -83,3 +83,8 @@ On 26 machines whose hosts took up to 3 cores of each, at 73cea6b4. These findin
   The three that were read had lost packets on a link to a pair with a dead member. In their last 40 s their collector advanced them only every 3 to 10 s, mostly with a timer 1 ms ahead.
   That is the timer of `awaitFingerprints`, so a query may stay open and repeat the analysis at each answer. They may also have waited for a standby whose outage was never verified.
   The simulator ends such traces after 65 to 90 s. A stored verdict lacks the premises that were pending, so the next step is to log them for a trace that has been in its proof phase for 100 s.
+
+## A question for separate machines
+
+With the three livelocks of late advances removed, does any trace of the full-size `zone-loss` still wait for minutes, is every gate zero, and how much longer do engineers wait than without automation?
+One machine cannot run 100,000 switches, or cut a node's power.
