@@ -39,15 +39,15 @@ func (s *Service) ListWaitedSwitches(isVisible func(tenant string) bool) (switch
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := s.now()
-	for _, outage := range s.health.ListOutages(now) {
+	for _, outage := range s.health.ListAwaitedOutages(now) {
 		waited := WaitedSwitch{ID: outage.GetSwitchId(), Duration: time.Duration(outage.GetDuration()), IsDown: outage.GetIsDown()}
-		waited.CertificateRefusal = s.health.GetCertificateRefusal(now, waited.ID)
 		for _, tag := range s.health.ListWaitingTraces(now, waited.ID) {
 			if trace := s.traces[tag]; trace != nil && !trace.State.GetDecided() && isVisible(trace.stored.Tenant) {
 				waited.Traces = append(waited.Traces, WaitingTrace{tag, trace.stored.Tenant})
 			}
 		}
 		if len(waited.Traces) > 0 && s.isListedLocked(now, outage) {
+			waited.CertificateRefusal = s.health.GetCertificateRefusal(now, waited.ID)
 			switches = append(switches, waited)
 		}
 	}
@@ -81,14 +81,15 @@ func (s *Service) refreshOutagesLocked() *ownership.OutageShares {
 	shares := s.health.ShareOutages(now, s.ownerNames)
 	s.notices = map[mark.Tag][]*pb.Uncertainty{}
 	for _, outage := range shares.All {
-		if !s.isListedLocked(now, outage) {
+		tags := s.health.ListWaitingTraces(now, outage.GetSwitchId())
+		if len(tags) == 0 || !s.isListedLocked(now, outage) {
 			continue
 		}
 		notice := &pb.Uncertainty{
 			Reason: pb.InconclusiveReason_hop_unreachable, SwitchId: outage.GetSwitchId(), UnreachableDuration: durationpb.New(time.Duration(outage.GetDuration())),
 			Detail: s.health.GetCertificateRefusal(now, outage.GetSwitchId()),
 		}
-		for _, tag := range s.health.ListWaitingTraces(now, outage.GetSwitchId()) {
+		for _, tag := range tags {
 			s.notices[tag] = append(s.notices[tag], notice)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/curiocloud/hoptrace/mark"
@@ -39,7 +40,9 @@ type outage struct {
 	// collector reached other switches. Only the part after answerTime counts.
 	startTime, failureTime, verifiedStart, verifiedEnd, answerTime time.Duration
 	firstReportTime, reportTime                                    time.Duration
-	waitingByCollector                                             map[string]waitingTraces
+	// waitingTime is that of the latest report with a waiting trace.
+	waitingTime        time.Duration
+	waitingByCollector map[string]waitingTraces
 	// answerTimesByCollector has the latest answer to each collector that has not failed since.
 	answerTimesByCollector map[string]time.Duration
 }
@@ -70,7 +73,7 @@ func (h *SwitchHealth) AddReport(now time.Duration, name string, report *pb.Swit
 		if o == nil || o.failureTime < o.answerTime && o.answerTime < startTime {
 			o = &outage{
 				startTime: startTime, failureTime: failureTime, verifiedStart: math.MaxInt64 / 2, verifiedEnd: startTime, answerTime: math.MinInt64, firstReportTime: now,
-				waitingByCollector: map[string]waitingTraces{}, answerTimesByCollector: map[string]time.Duration{},
+				waitingTime: math.MinInt64 / 2, waitingByCollector: map[string]waitingTraces{}, answerTimesByCollector: map[string]time.Duration{},
 			}
 			h.outages[failed.GetSwitchId()] = o
 		}
@@ -82,6 +85,9 @@ func (h *SwitchHealth) AddReport(now time.Duration, name string, report *pb.Swit
 			o.verifiedStart, o.verifiedEnd = min(o.verifiedStart, failureTime-duration), max(o.verifiedEnd, failureTime)
 		}
 		o.waitingByCollector[name] = waitingTraces{failed.GetWaitingTags(), now, failed.GetCertificateRefusal()}
+		if len(failed.GetWaitingTags()) > 0 {
+			o.waitingTime = now
+		}
 		delete(o.answerTimesByCollector, name)
 	}
 	for _, reached := range report.GetReached() {
@@ -95,19 +101,39 @@ func (h *SwitchHealth) AddReport(now time.Duration, name string, report *pb.Swit
 }
 
 // ListOutages returns every switch that a collector fails to reach, ordered by ID.
-func (h *SwitchHealth) ListOutages(now time.Duration) (outages []*pb.SwitchOutage) {
-	maps.DeleteFunc(h.outages, func(_ string, o *outage) bool { return now-o.reportTime > outageRetention })
-	for _, switchID := range slices.Sorted(maps.Keys(h.outages)) {
-		o, listed := h.outages[switchID], &pb.SwitchOutage{SwitchId: switchID}
+func (h *SwitchHealth) ListOutages(now time.Duration) []*pb.SwitchOutage {
+	return h.listOutages(now, func(*outage) bool { return true })
+}
+
+// ListAwaitedOutages is ListOutages without the switches for which no trace has been reported to wait within maxWaitingAge.
+// Those are most of a dead zone.
+func (h *SwitchHealth) ListAwaitedOutages(now time.Duration) []*pb.SwitchOutage {
+	return h.listOutages(now, func(o *outage) bool { return now-o.waitingTime <= maxWaitingAge })
+}
+
+func (h *SwitchHealth) listOutages(now time.Duration, isSelected func(*outage) bool) (outages []*pb.SwitchOutage) {
+	for switchID, o := range h.outages {
+		if now-o.reportTime > outageRetention {
+			delete(h.outages, switchID)
+		} else if isSelected(o) {
+			outages = append(outages, h.describeOutage(now, switchID, o))
+		}
+	}
+	slices.SortFunc(outages, func(a, b *pb.SwitchOutage) int { return strings.Compare(a.GetSwitchId(), b.GetSwitchId()) })
+	return outages
+}
+
+func (h *SwitchHealth) describeOutage(now time.Duration, switchID string, o *outage) *pb.SwitchOutage {
+	listed := &pb.SwitchOutage{SwitchId: switchID}
+	if len(o.answerTimesByCollector) > 0 {
 		maps.DeleteFunc(o.answerTimesByCollector, func(_ string, answerTime time.Duration) bool { return now-answerTime > maxAnswerAge })
 		listed.ReachingCollectorNames = slices.Sorted(maps.Keys(o.answerTimesByCollector))
-		if o.answerTime < o.failureTime && len(listed.ReachingCollectorNames) == 0 {
-			listed.Duration = int64(now - max(o.startTime, o.answerTime))
-			listed.IsDown = o.verifiedEnd-max(o.verifiedStart, o.answerTime) >= h.downAfter
-		}
-		outages = append(outages, listed)
 	}
-	return outages
+	if o.answerTime < o.failureTime && len(listed.ReachingCollectorNames) == 0 {
+		listed.Duration = int64(now - max(o.startTime, o.answerTime))
+		listed.IsDown = o.verifiedEnd-max(o.verifiedStart, o.answerTime) >= h.downAfter
+	}
+	return listed
 }
 
 // GetReportedDuration returns for how long the outage of switchID has been known here, or 0.
@@ -133,7 +159,7 @@ func (h *SwitchHealth) GetCertificateRefusal(now time.Duration, switchID string)
 // ListWaitingTraces returns the traces that were last reported to have switchID on their path, the newest first.
 func (h *SwitchHealth) ListWaitingTraces(now time.Duration, switchID string) (tags []mark.Tag) {
 	o := h.outages[switchID]
-	if o == nil {
+	if o == nil || now-o.waitingTime > maxWaitingAge {
 		return nil
 	}
 	for _, waiting := range o.waitingByCollector {

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -97,5 +98,36 @@ func TestSwitchIsNotListedWhileOneCollectorReachesIt(t *testing.T) {
 		if (outage.GetDuration() == 0) != isReached || slices.Equal(outage.GetReachingCollectorNames(), []string{"b"}) != isReached {
 			t.Fatalf("at %s the outage is %v, expected isReached = %t", now, outage, isReached)
 		}
+	}
+}
+
+func TestOnlySwitchesWithRecentlyWaitingTracesAreAwaited(t *testing.T) {
+	health := NewSwitchHealth(time.Minute)
+	health.AddReport(0, "a", &pb.SwitchReport{Failed: []*pb.FailedSwitch{{SwitchId: "awaited", WaitingTags: []uint64{1}}, {SwitchId: "unused"}}})
+	health.AddReport(time.Second, "b", &pb.SwitchReport{Failed: []*pb.FailedSwitch{{SwitchId: "awaited"}}})
+	if outages := health.ListAwaitedOutages(maxWaitingAge); len(outages) != 1 || outages[0].GetSwitchId() != "awaited" {
+		t.Errorf("outages = %v, expected only the awaited switch", outages)
+	}
+	if outages := health.ListAwaitedOutages(maxWaitingAge + 1); len(outages) > 0 {
+		t.Errorf("outages = %v after maxWaitingAge, expected none", outages)
+	}
+}
+
+// BenchmarkListOutages has a dead zone of 33,000 switches, of which traces wait for a fifth.
+func BenchmarkListOutages(b *testing.B) {
+	health, report := NewSwitchHealth(time.Minute), &pb.SwitchReport{}
+	for index := range uint64(33_000) {
+		report.Failed = append(report.Failed, &pb.FailedSwitch{SwitchId: fmt.Sprint("host-", index)})
+		if index%5 == 0 {
+			report.Failed[index].WaitingTags = []uint64{index}
+		}
+	}
+	health.AddReport(0, "a", report)
+	for name, list := range map[string]func(time.Duration) []*pb.SwitchOutage{"all": health.ListOutages, "awaited": health.ListAwaitedOutages} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				list(time.Second)
+			}
+		})
 	}
 }
