@@ -30,9 +30,9 @@ for architecture in ${ARCHITECTURES:-amd64 arm64}; do
     -ldflags "-s -w -X github.com/curiocloud/hoptrace/internal/version.release=v$VERSION" ./cmd/hoptrace ./cmd/hoptrace-lab
   cp -r README.md CHANGELOG.md CONTRIBUTING.md SECURITY.md docs scenarios packaging/{config,debian,systemd} "$release_directory"
   rm "$release_directory"/scenarios/*.go
-  # The manual links to the protocol definitions. Its links to other files of the repository become text.
-  sed --regexp-extended --in-place 's,\[([^]]+)\]\((\.\./)?((journal|scenarios|internal|reproducers)/[^)#]*)[^)]*\),\1 (`\3` in the repository),g' \
-    "$release_directory"/*.md "$release_directory"/docs/*.md
+  # The manual links to the scenarios and the protocol definitions. Its links to other files of the repository become text.
+  sed --regexp-extended --in-place 's,\[([^]]+)\]\((\.\./)?((journal|internal|reproducers)/[^)#]*)[^)]*\),\1 (`\3` in the repository),g' \
+    "$release_directory"/*.md "$release_directory"/{docs,scenarios}/*.md
   cp --parents proto/hoptrace/v1/*.proto "$release_directory"
   cp packaging/{alerts.yaml,dashboard.json} wireshark/hoptrace.lua "$release_directory"
   (cd "$release_directory" && ARCHITECTURE=$architecture "$staging_directory/nfpm" package \

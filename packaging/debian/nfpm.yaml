@@ -21,7 +21,8 @@ contents:
   - {src: dashboard.json, dst: /usr/share/hoptrace/dashboard.json}
   - {src: hoptrace.lua, dst: /usr/share/hoptrace/hoptrace.lua}
   - {src: CHANGELOG.md, dst: /usr/share/doc/hoptrace/CHANGELOG.md}
-  - {src: scenarios, dst: /usr/share/hoptrace/scenarios, type: tree}
+  - {src: scenarios/*.yaml, dst: /usr/share/hoptrace/scenarios/}
+  - {src: scenarios, dst: /usr/share/doc/hoptrace/scenarios, type: tree}
   - {src: README.md, dst: /usr/share/doc/hoptrace/README.md}
   - {src: CONTRIBUTING.md, dst: /usr/share/doc/hoptrace/CONTRIBUTING.md}
   - {src: SECURITY.md, dst: /usr/share/doc/hoptrace/SECURITY.md}
