@@ -101,6 +101,8 @@ const (
 	RestartsAtProbeOrigins
 	// UnverifiedPortsFirst: An inventory that could not be read is the reason for a delivery at an unknown port, before any watermark.
 	UnverifiedPortsFirst
+	// ForwardShare: Replies that use the cap do not complete a forward sample that was stopped below a third of it.
+	ForwardShare
 )
 
 // formatRanges has the first and the last format of each rule.
@@ -145,6 +147,7 @@ var formatRanges = [...]struct{ first, last uint32 }{
 
 	RestartsAtProbeOrigins: {5, FormatVersion},
 	UnverifiedPortsFirst:   {5, FormatVersion},
+	ForwardShare:           {5, FormatVersion},
 }
 
 // AppliesTo reports whether evidence with formatVersion is judged with r.

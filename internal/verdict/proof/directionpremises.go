@@ -98,11 +98,18 @@ func checkSamplingComplete(q *directionQuestion) fact.Result {
 		// One connection enters at one origin, so a gateway that never saw it is of no concern if another did.
 		isElsewhere := q.sample.Direction == pb.Direction_forward && !hasMarked && origin.MatchedCount == 0 && q.sample.MarkedCount > 0 &&
 			!HasWildcard(origin.GetSelector()) && !slices.ContainsFunc(q.sample.Origins, func(other fact.Sampling) bool { return other.LacksPort() })
-		if (isElsewhere && q.hasMarksUntilEnd()) || q.hasOutlastedSiblings(origin) || (q.sample.IsCapUsed && (hasMarked || origin.HasOpened())) {
+		if (isElsewhere && q.hasMarksUntilEnd()) || q.hasOutlastedSiblings(origin) || (q.hasUsedItsShare() && (hasMarked || origin.HasOpened())) {
 			return fact.Result{}
 		}
 		return q.checkWatched(origin)
 	})
+}
+
+// hasUsedItsShare reports whether the cap was used. Replies leave a third of it to the forward samplers, unless all of those were stopped.
+func (q *directionQuestion) hasUsedItsShare() bool {
+	isCutShort := q.Applies(fact.ForwardShare) && q.sample.Direction == pb.Direction_forward && q.sample.MarkedCount < int(q.Evidence.GetPacketCap()/3) &&
+		!slices.ContainsFunc(q.sample.Origins, func(origin fact.Sampling) bool { return origin.Final.GetState() != pb.SamplerState_sampler_stopped })
+	return q.sample.IsCapUsed && !isCutShort
 }
 
 // hasMarksUntilEnd reports whether the time after the last mark is too short to hide a move of the flow to another origin.
