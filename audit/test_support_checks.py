@@ -5,7 +5,7 @@ import hmac
 import json
 from typing import Any
 
-from histories import FLOW, CheckTestCase, build_fault, build_site_verdict, build_trace, format_time
+from histories import FLOW, CheckTestCase, build_fault, build_site_verdict, build_trace, encode_bitmap, format_time
 from hoptrace_audit import checks_support, checks_webhooks
 from hoptrace_audit.record import Json
 
@@ -78,7 +78,9 @@ class SupportChecksTest(CheckTestCase):
         def build_entries(*protocols: str, tenant: str = "flow") -> list[Json]:
             verdict = build_site_verdict("at_hop", "host-1", "router-1")
             verdict["directions"][0]["lost_flows"] = [{"flow": {**flow, "protocol": protocol}, "lost_count": 1} for protocol in protocols]
-            calls = build_trace(verdict, tenant=tenant)
+            verdict["directions"][0]["packet_groups"] = [{"fate": "lost", "packet_ids": encode_bitmap([0, 1])}]
+            trails = [{"packet_ids": encode_bitmap([index]), "steps": [{"event_index": index, "first_time": 0}]} for index in (0, 1)]
+            calls = build_trace(verdict, tenant=tenant, evidence={"trails": trails, "events": [{}, {"hop_index": 1}], "epochs": [{}]})
             calls[0]["response"]["trace"]["request"]["nic"] = "eth0"
             return calls
 

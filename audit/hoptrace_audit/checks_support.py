@@ -6,7 +6,7 @@ import math
 import re
 from collections.abc import Iterator
 
-from .checks_verdict import list_true_sites
+from .checks_verdict import decode_bitmap, list_packet_ids, list_steps, list_true_sites
 from .history import AGENT_RESTART_FAULTS, History, Results, parse_time
 from .network import list_path_switches
 from .record import Json
@@ -31,7 +31,7 @@ def check_customer_lines(history: History) -> Results:
 
 
 def check_vague_traces(history: History) -> Results:
-    """A trace of a VM or an address has the flow's NIC and tenant. It lists flows exactly if it has lost marks, and only those that lose packets."""
+    """A trace of a VM or an address has the flow's NIC and tenant. It lists only lossy flows, with each lost mark that has its first hop's record."""
     for trace in history.list_decided_traces():
         flow = history.get_flow(trace)
         expected = history.setup["status"]["requests"][flow["name"]]
@@ -41,7 +41,9 @@ def check_vague_traces(history: History) -> Results:
         listed = [tuple(lost["flow"].get(name) for name in ("protocol", "source_address", "destination_address", "destination_port"))
                   for direction in directions for lost in direction.get("lost_flows", [])]
         listed_count = sum(lost["lost_count"] for direction in directions for lost in direction.get("lost_flows", []))
-        lost_count = sum(site.get("packet_count", 0) for direction in directions for site in direction.get("loss_sites", []))
+        lost_ids = {packet_id for direction in directions for packet_id in list_packet_ids(direction, "lost")}
+        lost_count = sum(len(lost_ids & decode_bitmap(trail["packet_ids"])) for trail in trace["evidence"].get("trails", [])
+                         if any("hop_index" not in step for step in list_steps(trace["evidence"], trail)))
         if (trace["request"]["vm"], trace["request"]["nic"], trace["tenant"]) != (expected["vm"], expected["nic"], flow["name"]):
             yield f"{trace['id']} ({trace['request']['note']}) has the VM {trace['request']['vm']} of {trace['tenant']}, expected {expected['vm']}"
         else:

@@ -99,6 +99,9 @@ def check_record(path: pathlib.Path) -> tuple[bool, str]:
     # Few runs have a site without marked packets. One that does is checked.
     if (results := list(checks_verdict.check_unmarked_site_evidence(history))) or run == "rare_loss":
         results_by_check["unmarked_site_evidence"] = results
+    # Their one outage of a switch is often too short to be listed.
+    if run in ("compact", "traffic") and not results_by_check["check_switch_health"]:
+        del results_by_check["check_switch_health"]
     if run in MUTATIONS_BY_RUN:
         results_by_check["mutations"] = list(check_mutations(read_entries(path), MUTATIONS_BY_RUN[run]))
     for name, results in results_by_check.items():
