@@ -180,7 +180,7 @@ All were made by models.
 |---|---|---|
 | [design-review](design-review.md) | The code, read by a model that did not write it | Five readings, with their defects and fixes. archive-layout replaces its early expiry |
 | [checker-review](checker-review.md) | Every relaxation of a check or a test | Several were too lenient, and were tightened |
-| [independent-check](independent-check.md) | The promises, checked by `audit/`, which shares no code with the product | No violation in the final runs of 0.1.0 or in a one-hour soak |
+| [independent-check](independent-check.md) | The promises, checked by `audit/`, which shares no code with the product | At 0.4.0, no wrong site or lost trace, and two bugs fixed |
 | [guest-audit](guest-audit.md) | `audit/` judges verdicts by the packets that guests sent and received | Seven defects found and fixed; a link that strips marks and reorders can still be blamed |
 | [specification-check](specification-check.md) | The code against the RFCs and the libraries' source | Mismatches were corrected; it lists the texts that were not read |
 

@@ -225,6 +225,44 @@ A wrong guess: a zone is not down at once, but after `--switch-down-after` like 
 
 In `bulk`, the busiest switch got 150 batch marks a second over 5 s, of a budget of 180. 11,751 batch attempts were refused, and no interactive one.
 
+## Fifth check
+
+By a model that wrote none of the product, from 2ff525e2 on. Nothing checked webhooks, traces of a VM or an address, drop histories, a switch's tenants, the customer's line, or a stream
+and a bulk submission with a limited token. They got the run `support` and nine checks. `real-hosts` now compares a drop history with the firewall's counter.
+
+`support` has four destinations: one without filters, one for half of the tenants, one for losses, and one that never answers. 3% of the answers fail. Each controller is killed in turn, and all
+are killed while the destinations answer 503. Meanwhile NICs are added and moved, and a random controller lists their switches after each write.
+
+**Each new check can fail.** Each rejects small histories in `test_support_checks.py`. One build with nine deliberate bugs failed eight of the nine checks and `expectations`: a wrong signature, a cursor that
+a successor ignores, a webhook and a listing without their tenants, incidents from one trace on, a switch in the customer's line, no gaps, doubled drop counts, and one lost flow at most. `stalled_webhook` has only its small histories.
+
+**Contested marks.** `mark_lost` was excused for any flow with equal packets and a competing trace. Now the capture must show, for each unproven packet, that the named switch sent it without a mark
+within 60 s of an equal one that it marked for another trace on that link. For `conclusiveness` no other packet may be unproven. No `mark_lost` has failed that.
+
+| finding | cause | state |
+|---|---|---|
+| After a restart of a Linux agent, no trace through that host ended for 30 s, and many reached their deadline. The fourth check had seen this. | The tc programs run before the tracepoints are attached. A compact mark of that time seemed to stay in a qdisc, and it names no trace, so every watermark waited for its slot. `--arm-ahead=false` had the same wait. | Fixed: such a visit is a gap at once. In one run each, the wait's p99 went from 39.5 to 20.0 s, and inconclusive verdicts without a cancellation from 35 of 201 to 15 of 246. The first run had busier cores. |
+| `no_loss` on one forward packet, of a cap of 60. | The forward sampler stopped during discovery, and the replies used the other IDs. A used cap counted as a complete sample in both directions. The stop was probably its lease, shortened by a request that the lab replayed from an older connection; the simulation did not reproduce that. | Fixed in the proof: a stopped forward sample needs a third of the cap. |
+| Two contested marks 5 s apart end marking as `path_unobservable`. | They count as a link that carries no mark. | Listed. In simulation it happens in 13 of 120 healthy traces at 10 marks a second. |
+| `sample_incomplete` without a fault, for a cap of about 20, or for a loss of 2% at the sample's end. | The sampler waits for grants, or the counts end with missing packets. The reasons are true. 240 simulated traces did not reproduce the first. | Listed. |
+| `lost_flows` had 6 of 10 lost marks. | A logged drop needs no record of the first hop, and a packet without one has no untranslated tuple. | As designed. The check counts only packets with that record. |
+
+Errors of the check itself: flows were named like VMs, which `tenant_views` took for a leak. `switch_health` had nothing to examine in two `compact` runs, whose one outage lasts 4 s; it is optional there and in `traffic`.
+
+| run | seed | traces | violations of the product |
+|---|---|---|---|
+| `compact-ahead`, `compact-per-trace` | 1217203487 | 1,982 | 7 `conclusiveness`, 1 `early_ends` |
+| `bulk`, `zone-loss` | 11985268 | 3,003 | None |
+| `support` | 1597027983, 215712059 | 1,493 | 1 `conclusiveness` |
+| `real-hosts`, `operator` | 937737260 | 524 | 1 `sample_size` |
+| `ahead`, `per-trace` | 207832124, 788397771 | 4,383 | 1 `sample_size`, the second finding |
+| `compact-ahead`, `compact-per-trace` | 750723914, 1126127966 | 1,908 | 2 `conclusiveness`, 1 `sample_size`, 1 `early_ends` |
+| `restarts-ahead`, `restarts-per-trace` | 1028207565, 601404643 | 3,489 | 2 `conclusiveness`, 3 `sample_size`, 1 `paths` |
+| `traffic-ahead` | 992229692 | 1,426 | 2 `paths` |
+| `upgrade`, `tickets`, `health`, `rare-loss` | 1275630797, 1880539618, 74158559, 1737955827 | 3,089 | None |
+| `late-records`, `archive`, `overload` | 910889360, 1867341731, 1766011437 | 5,217 | None |
+| With both fixes: `real-hosts` | 164096098 | 246 | None |
+
 ## Details at 0.4.0
 
 The manual has these in shorter form.
@@ -244,6 +282,7 @@ All but `real-hosts` use the lab's stand-in switches. Clients discard 15% of the
 | `backlog`, `late-records`, `switch-clocks` | Records are held, also beyond the deadline; the switches' clocks step |
 | `peak`, `overload` | 5,000 traces run at once; clients exceed the admission limit while the store is slow |
 | `bulk` | A batch token floods `CreateTraces`, and three `WatchVerdicts` streams resume on random controllers |
+| `support` | Webhooks, vague tickets, drop histories and a limited token, while controllers and switches fail |
 | `archive`, `wrong-clock` | Retention under disk failures and wrong clocks |
 | `operator` | Backup, restore, roles, tenants, revocation, invalid requests and the replacement of controllers |
 | `upgrade`, with `--earlier-binary-directory D` | The last release is upgraded node by node under load, and one controller is rolled back. Its agents stay |
