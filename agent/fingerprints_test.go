@@ -265,6 +265,29 @@ func TestRingFollowsAFastFlowWithinItsBudget(t *testing.T) {
 	})
 }
 
+func TestRingOfASlowFlowGrowsByItsUseAndKeepsItsReserve(t *testing.T) {
+	const packetCount, reserveCount, entryBytes = 32, 128, 24
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, fingerprintingConfig, &fakeDatapath{})
+		f.startRing()
+		initialBytes := f.Stats().BufferBytes
+		for range packetCount {
+			f.receiveUnmarked(makeFingerprinted(1))
+			f.advance(time.Second)
+		}
+		if addedBytes := f.Stats().BufferBytes - initialBytes; addedBytes > 2*packetCount*entryBytes {
+			t.Errorf("%d packets added %d bytes, expected at most %d", packetCount, addedBytes, 2*packetCount*entryBytes)
+		}
+		for range reserveCount {
+			f.receiveUnmarked(makeFingerprinted(2))
+		}
+		f.advance(2 * time.Second)
+		if answer := f.ask(makeQuery(2, time.Second, (packetCount+2)*time.Second))[0]; answer.GetPacketCount() != reserveCount || !isComplete(answer, time.Second) {
+			t.Errorf("answer = %v, expected a complete count of %d", answer, reserveCount)
+		}
+	})
+}
+
 func TestConcurrentHooksLoseNoFingerprint(t *testing.T) {
 	const writerCount, packetCount = 4, 5000
 	synctest.Test(t, func(t *testing.T) {

@@ -13,8 +13,9 @@ const (
 	minReserveCount, maxReserveCount = 128, 1 << 18
 	// A ring that has taken one in lowReserveDivisor of its reserve would exhaust it if the interval between refills doubled.
 	lowReserveDivisor = 3
-	maxBlockLength    = 4096
-	ringEntryBytes    = int(unsafe.Sizeof(ringEntry{}))
+	// A block has room for reserveFactor times the latest use, so that of a slow flow is shorter than its reserve.
+	minBlockLength, maxBlockLength = 16, 4096
+	ringEntryBytes                 = int(unsafe.Sizeof(ringEntry{}))
 )
 
 // ringEntry is a FingerprintEntry with the key of its link. The time has two halves so that the entry is aligned to 4 bytes.
@@ -150,7 +151,7 @@ func (a *Agent) refillRing(ring *fingerprintRing) (wasLow bool) {
 	allowedBytes := max(share, ring.sizeBytes+sharedBudget-table.sizeBytes)
 	targetCount := min(ring.reserveCount, allowedBytes/4/ringEntryBytes)
 	for freeCount < targetCount {
-		length := min(targetCount, maxBlockLength)
+		length := min(max(targetCount-freeCount, reserveFactor*takenCount, minBlockLength), targetCount, maxBlockLength)
 		size := length * ringEntryBytes
 		if table.sizeBytes+size > budget || !a.reserveBuffer(size) {
 			break
