@@ -159,8 +159,6 @@ func signal(channel chan<- struct{}) {
 func (b *batcher) run(ctx context.Context) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
-	timer := time.NewTimer(idleDelay)
-	defer timer.Stop()
 	for {
 		now := time.Now()
 		batch, byteCount, delay := b.takeDueBatch(now)
@@ -177,10 +175,10 @@ func (b *batcher) run(ctx context.Context) {
 			})
 			continue
 		}
-		timer.Reset(delay)
+		// Resetting a timer would make the runtime scan all others, such as one for each waiting API call.
 		select {
 		case <-b.changed:
-		case <-timer.C:
+		case <-time.After(delay):
 		case <-ctx.Done():
 			return
 		}

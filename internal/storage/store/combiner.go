@@ -137,7 +137,7 @@ func (s *Store) combinePart(ctx context.Context, part *pb.WritePart) (revision i
 	combined := c.open
 	combined.parts, combined.byteCount = append(combined.parts, part), combined.byteCount+len(part.GetCommands())
 	if c.counts.addPart(time.Now(), part) && combined.timer.Stop() {
-		combined.timer.Reset(0)
+		go s.finishCombinedWrite(combined)
 	}
 	c.mutex.Unlock()
 	select {
