@@ -94,7 +94,7 @@ func (e *Epoch) MeasureClockUncertainty() time.Duration {
 
 // addClockSample keeps the first sample, which is closest to the arming, the newest, and the narrowest of the others.
 func (e *Epoch) addClockSample(sample *pb.ClockSample) {
-	samples := append(slices.Clone(e.facts.GetClockSamples()), sample)
+	samples := slices.Concat(e.facts.GetClockSamples(), []*pb.ClockSample{sample})
 	if len(samples) > maxClockSampleCount {
 		widest := slices.MaxFunc(samples[1:len(samples)-1], func(left, right *pb.ClockSample) int {
 			return cmp.Compare(computeWidth(left), computeWidth(right))

@@ -119,7 +119,7 @@ func (s *summarizer) canAnswer(epoch *Epoch) bool {
 
 // computeQueryID hashes all that an answer depends on, so that one for another collector's query is never misread.
 func computeQueryID(key queryKey, message *pb.FingerprintQuery) uint64 {
-	content := []byte(key.peer)
+	content := append(make([]byte, 0, 128), key.peer...)
 	for _, value := range []uint64{
 		key.epoch.ID(), uint64(key.flow.Hash()), uint64(key.fingerprint), uint64(message.GetStart()), uint64(message.GetEnd()),
 		uint64(compareFlags(key.isSent, false)), uint64(compareFlags(message.GetListsFingerprints(), false)), uint64(compareFlags(key.includesCompact, false)),

@@ -41,7 +41,9 @@ func (s *summarizer) listArrivalCounts(receiver *Epoch, senderID string, mark pa
 	if number == 0 {
 		return nil
 	}
-	for _, value := range s.log.counters.get(number).readings {
+	readings := s.log.counters.get(number).readings
+	points = make([]countPoint, 0, len(readings)+len(s.passages[mark.from.counterNumber]))
+	for _, value := range readings {
 		points = append(points, newCountPoint(receiver.clock, value.time, value.readTime, int64(value.count)))
 	}
 	for _, anchor := range s.passages[mark.from.counterNumber] {

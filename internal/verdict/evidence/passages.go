@@ -52,6 +52,7 @@ func (s *summarizer) collectPassages() (vanished []passage) {
 	s.passages, s.deliveries = resetLists(s.passages, len(s.log.counters.list)+1), resetLists(s.deliveries, len(s.log.counters.list)+1)
 	s.routes, s.routeSteps = slices.Grow(s.routes[:0], len(s.packets))[:len(s.packets)], s.routeSteps[:0]
 	clear(s.routes)
+	vanished = s.vanished[:0]
 	for packetID, grant := range s.listPackets {
 		records := s.packets[packetID]
 		var delivery *record
@@ -97,6 +98,7 @@ func (s *summarizer) collectPassages() (vanished []passage) {
 			}
 		}
 	}
+	s.vanished = vanished
 	return vanished
 }
 

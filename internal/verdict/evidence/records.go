@@ -85,9 +85,9 @@ type packetTable struct {
 	classes []equalMarks
 	// countChanges are the parts of the balances with path scope, for the timeline.
 	countChanges []countChange
-	// These hold the latest results of listCopyRuns, listAnchors and groupPackets.
-	copyPassages, anchors []passage
-	packetGroups          [][]int
+	// These hold the latest results of listCopyRuns, listAnchors, collectPassages and groupPackets.
+	copyPassages, anchors, vanished []passage
+	packetGroups                    [][]int
 }
 
 var packetTables = sync.Pool{New: func() any { return new(packetTable) }}

@@ -171,6 +171,9 @@ func (i Interval) EstimateDuration() int64 {
 
 // EstimateOverlap returns how much of i lies in at least one of others.
 func (i Interval) EstimateOverlap(others []Interval) (overlap int64) {
+	if len(others) == 0 {
+		return 0
+	}
 	start, _ := i.Start.Estimate()
 	end := start + i.EstimateDuration()
 	for _, other := range slices.SortedFunc(slices.Values(others), CompareStarts) {
