@@ -80,6 +80,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [collector-cost](collector-cost.md) | Fewer messages, one event loop, and admission of whole traces | Cost follows the number of messages, not their size |
 | [collector-variants](collector-variants.md) | Reused memory, resumed TLS sessions and a smaller heap goal | 7 to 10% less CPU time, part of it spent on a quarter less memory. About 7 ms a trace remain, against a goal of 2.5 |
 | [collector-cpu](collector-cpu.md) | Huge pages, fewer advances, and a pointer-free index of compact leaves | 19% less CPU time, at about 5 ms a trace against a goal of 3.3; handshakes and messages take 2.1 ms |
+| [local-costs](local-costs.md) | A slow flow's ring grows by its use; no timer is reset for a batch; no pools | 15% smaller buffers in the agents, and about 1% less CPU time |
 | [backlog-drain](backlog-drain.md) | Fetch and judge a backlog once, behind new traces | Affected excess p99 from about 7 to 2 s at a third of the size; `late-records` became slower |
 
 ## Store and archive
