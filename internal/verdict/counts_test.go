@@ -53,6 +53,12 @@ func (s *script) overtake(concurrentCount uint32) {
 	s.c.forward(packetID)
 }
 
+// sendBufferAfterMark delivers a mark. a then sends three packets, which no later hop counts.
+func (s *script) sendBufferAfterMark() {
+	s.a.keepBuffer(s.mark(s.a, s.b, s.c), millisecond/10, true)
+	s.count(3, s.a)
+}
+
 // endWindow closes the sampler 5 s after the last mark, and returns the time.
 func (s *script) endWindow() (closeTime time.Duration, sampler *pb.SamplerStatus) {
 	closeTime = s.a.computeTime(s.packetCount) + 5*second
@@ -131,6 +137,56 @@ var countTests = []struct {
 		s.overtake(0)
 		s.endWindow()
 		s.finish(s.b, s.c)
+	}},
+	{"a buffer overtakes the first mark on a link", "no_loss delivered=2", 0, func(s *script) {
+		s.sendBufferAfterMark()
+		s.b.keepBuffer(0, -millisecond/10, false)
+		s.deliver(1)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a buffer overtakes the only mark on a link", "no_loss delivered=1", 0, func(s *script) {
+		s.sendBufferAfterMark()
+		s.b.keepBuffer(0, -millisecond/10, false)
+		s.endWindow()
+		s.finish(s.b, s.c)
+	}},
+	{"a buffer is lost on a link after the first mark", "inconclusive sample_incomplete  delivered=2", 0, func(s *script) {
+		s.sendBufferAfterMark()
+		s.deliver(1)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a buffer is lost after the first mark, and an equal one preceded that", "inconclusive sample_incomplete  delivered=2", 0, func(s *script) {
+		s.a.keepBuffer(0, -millisecond/10, true)
+		s.b.keepBuffer(0, -millisecond/10, false)
+		s.sendBufferAfterMark()
+		s.deliver(1)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a buffer overtakes the first mark on a link that loses others", "inconclusive unsampled_loss b delivered=41", 10, func(s *script) {
+		s.sendBufferAfterMark()
+		s.b.keepBuffer(0, -millisecond/10, false)
+		s.count(11, s.a)
+		s.deliver(40)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"the last mark overtakes a buffer on a link", "no_loss delivered=2", 0, func(s *script) {
+		s.deliver(1)
+		s.count(3, s.a)
+		s.a.keepBuffer(1, -millisecond/10, true)
+		s.deliver(1)
+		s.count(3, s.b, s.c)
+		s.b.keepBuffer(1, millisecond/10, false)
+		s.finish(s.a, s.b, s.c)
+	}},
+	{"a buffer is lost before the last mark, and retransmitted", "inconclusive sample_incomplete  delivered=2", 0, func(s *script) {
+		s.deliver(1)
+		s.count(3, s.a)
+		s.a.keepBuffer(1, -millisecond/10, true)
+		s.deliver(1)
+		s.count(3, s.a, s.b, s.c)
+		s.a.keepBuffer(1, millisecond, true)
+		s.b.keepBuffer(1, millisecond, false)
+		s.finish(s.a, s.b, s.c)
 	}},
 	{"packets are lost after the second mark, beside concurrent ones", "inconclusive unsampled_loss b delivered=40", 10, func(s *script) {
 		s.overtake(100)

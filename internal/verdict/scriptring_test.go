@@ -33,7 +33,11 @@ func (r *scriptRing) start(recordTime int64) {
 func (r *scriptRing) answer(query *pb.FingerprintQuery) *pb.FingerprintAnswer {
 	answer := &pb.FingerprintAnswer{QueryId: query.GetQueryId(), CompleteSince: r.completeSince}
 	for _, entry := range r.entries {
-		if entry.isSent == query.GetSent() && entry.fingerprint == query.GetFingerprint() && query.GetStart() <= entry.time && entry.time <= query.GetEnd() {
+		switch {
+		case entry.isSent != query.GetSent() || entry.time < query.GetStart() || entry.time > query.GetEnd():
+		case query.GetListsFingerprints():
+			answer.Fingerprints = append(answer.Fingerprints, entry.fingerprint)
+		case entry.fingerprint == query.GetFingerprint():
 			answer.PacketCount++
 		}
 	}
@@ -50,6 +54,13 @@ func (s *script) getFingerprint(packetID int) uint32 {
 // keepEqual notes that h got or sent an unmarked packet that equals packetID, delay after that one would have reached it.
 func (h *scriptHop) keepEqual(packetID int, delay time.Duration, isSent bool) {
 	h.ring.entries = append(h.ring.entries, ringEntry{h.toHopTime(h.computeTime(packetID) + delay), h.script.getFingerprint(packetID), isSent})
+}
+
+// keepBuffer notes that h got or sent the three segments of one buffer, delay after packetID.
+func (h *scriptHop) keepBuffer(packetID int, delay time.Duration, isSent bool) {
+	for index := range uint32(3) {
+		h.ring.entries = append(h.ring.entries, ringEntry{h.toHopTime(h.computeTime(packetID) + delay), 1000 + index, isSent})
+	}
 }
 
 // answerQueries repeats the latest watermark of each hop with the answers that it can have, until log asks nothing new.

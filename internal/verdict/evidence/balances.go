@@ -101,7 +101,7 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		if (deficit-2*run.noise)*run.anchorCount >= maxDoubtedMarkCount*anchoredCount {
 			allowance = 2 * run.noise
 		}
-		anchoredMissingCount := max(0, deficit-allowance-s.excuseConcurrent(run, &end))
+		anchoredMissingCount := max(0, deficit-allowance-s.excuseOvertakers(run, scope, &end)-s.excuseOvertaken(run, scope))
 		balance := s.openBalance(first, scope)
 		sums, tailDeficit := &s.imbalances[balance.GetDirection()], max(0, end.missingCount-2*run.noise)
 		tailMissingCount := s.attributeTail(balance, last, &end, tailDeficit)

@@ -117,9 +117,7 @@ func (s *summarizer) listPacketsFrom(link *listedLink, startTime int64) (loss *p
 	first, last := anchors[0], anchors[len(anchors)-1]
 	firstTime, lastTime, sender := first.from.time, last.from.time, link.sender
 	departures := packetClass{epoch: sender, peer: s.getAddressedID(first.from), isSent: true, flow: s.log.tuples[first.from.flowIndex]}
-	listing := s.askWith(queryKey{departures, sender, firstTime, lastTime, listingQuery}, func(message *pb.FingerprintQuery) {
-		message.Start, message.End, message.ListsFingerprints = firstTime, lastTime, true
-	})
+	listing := s.askForListing(queryKey{departures, sender, firstTime, lastTime, listingQuery})
 	if listing == nil || listing.answer == nil {
 		return nil, laterStartTime
 	}
@@ -158,6 +156,13 @@ func (s *summarizer) listPacketsFrom(link *listedLink, startTime int64) (loss *p
 	}
 	s.withdrawRefutedLoss(link.balance, anchors, listed, loss.GetMatches())
 	return loss, laterStartTime
+}
+
+// askForListing is ask for the fingerprints in the interval of key, whose sender must be its epoch.
+func (s *summarizer) askForListing(key queryKey) *fingerprintQuery {
+	return s.askWith(key, func(message *pb.FingerprintQuery) {
+		message.Start, message.End, message.ListsFingerprints = key.firstTime, key.lastTime, true
+	})
 }
 
 // withdrawRefutedLoss stops balance from calling the deficit across anchors lost, if every unmarked packet between them is in listed,

@@ -33,10 +33,16 @@ func (s *summarizer) addUnmarkedLosses() {
 	}
 }
 
-// hasOnlyUnmarkedLoss reports whether marking of direction has ended, its marks were delivered, and its counts show a loss.
-// Probes are in no ring, and neither a ring nor a count of discards applies a filter.
+// hasOnlyUnmarkedLoss reports whether direction has delivered its sample, and its counts show a loss.
 func (s *summarizer) hasOnlyUnmarkedLoss(direction pb.Direction) bool {
-	if cause := s.prover.CheckNoCountedLoss(direction).Cause; s.evidence.GetProbe() || cause == nil || cause.Kind != fact.CountedLoss {
+	cause := s.prover.CheckNoCountedLoss(direction).Cause
+	return cause != nil && cause.Kind == fact.CountedLoss && s.hasDeliveredSample(direction)
+}
+
+// hasDeliveredSample reports whether marking of direction has ended, and its marks were delivered. It is false for probes, which are
+// in no ring, and with a filter, which neither a ring nor a count of discards applies.
+func (s *summarizer) hasDeliveredSample(direction pb.Direction) bool {
+	if s.evidence.GetProbe() {
 		return false
 	}
 	isDelivery := func(held record) bool { return s.log.traits[held.eventIndex].isDelivery }

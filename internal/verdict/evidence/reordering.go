@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -197,26 +198,53 @@ func (s *summarizer) mayHoldPackets(run *anchoredRun, scope pb.CountScope, maxDr
 	})
 }
 
-// excuseConcurrent accounts for the packets that were in a hop together with the first anchor of run. One that overtook it is
-// missing from then on, so they make as much of the deficit up to the next anchor uncertain. It returns that count. Without
-// a next anchor it changes end instead.
-func (s *summarizer) excuseConcurrent(run *anchoredRun, end *tail) int64 {
-	first, concurrentCount := run.passages[0], int64(0)
+// excuseOvertakers accounts for the packets that were in a hop together with the first anchor of run, or that overtook it on a link.
+// One that overtook it is missing from then on, so they make as much of the deficit up to the next anchor uncertain. It returns that
+// count. Without a next anchor it changes end instead.
+func (s *summarizer) excuseOvertakers(run *anchoredRun, scope pb.CountScope, end *tail) int64 {
+	first, deficit := run.passages[0], max(end.missingCount, end.overdueCount, end.maskedCount)
+	if run.anchorCount > 1 {
+		deficit = computeDeficit(first, findFirstAnchor(slices.All(run.passages[1:])))
+	}
+	if deficit <= 0 {
+		return 0
+	}
+	overtakerCount := s.countReorderedOnLinks(first, afterAnchor, scope)
 	firstRank, lastRank := s.log.traits[first.from.eventIndex].rank, s.log.traits[first.to.eventIndex].rank
 	for _, held := range s.packets[first.packetID] {
 		if rank := s.log.traits[held.eventIndex].rank; firstRank <= rank && rank <= lastRank {
-			concurrentCount += int64(s.log.events[held.loggedEventIndex].GetConcurrentCount())
+			overtakerCount += int64(s.log.events[held.loggedEventIndex].GetConcurrentCount())
 		}
 	}
-	if concurrentCount == 0 {
-		return 0
-	}
 	if run.anchorCount > 1 {
-		return min(concurrentCount, max(0, computeDeficit(first, s.listAnchors(run)[1])))
+		return min(overtakerCount, deficit)
 	}
-	end.uncertainCount += min(concurrentCount, max(end.missingCount, end.overdueCount, end.maskedCount))
+	end.uncertainCount += min(overtakerCount, deficit)
 	for _, count := range []*int64{&end.missingCount, &end.overdueCount, &end.maskedCount} {
-		*count = max(0, *count-concurrentCount)
+		*count = max(0, *count-overtakerCount)
 	}
 	return 0
+}
+
+// excuseOvertaken returns how much of the deficit of run since its previous anchor is packets that the last one overtook on a link.
+func (s *summarizer) excuseOvertaken(run *anchoredRun, scope pb.CountScope) int64 {
+	if run.anchorCount == 1 {
+		return 0
+	}
+	last := run.getLastAnchor()
+	deficit := computeDeficit(findFirstAnchor(slices.Backward(run.passages[:run.lastIndex])), last)
+	if deficit <= 0 {
+		return 0
+	}
+	return min(deficit, s.countReorderedOnLinks(last, beforeAnchor, scope))
+}
+
+// findFirstAnchor returns the first anchor that passages yields. There must be one.
+func findFirstAnchor(passages iter.Seq2[int, passage]) (anchor passage) {
+	for _, anchor = range passages {
+		if anchor.to != nil {
+			break
+		}
+	}
+	return anchor
 }

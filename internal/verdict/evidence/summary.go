@@ -31,6 +31,7 @@ type summarizer struct {
 	uncountedDirections []pb.Direction
 	imbalances          [pb.Direction_reply + 1]imbalance
 	wildcardGaps        [pb.Direction_reply + 1]wildcardGaps
+	orderChecks         [pb.Direction_reply + 1][]orderCheck
 	// lastCloseTime is the result of findLastCloseTime, for a wildcard.
 	lastCloseTime int64
 	// These hold the results of getRequestedCounterID and listRequestedCounts.
@@ -79,6 +80,7 @@ func (l *Log) summarizeTable(table *packetTable, evidence *pb.Evidence) *proof.P
 	s.prover = proof.NewProver(evidence)
 	s.prover.ProbePauseDuration = probePauseDuration
 	s.addWildcardCoverages()
+	s.askForLinkOrder()
 	s.addUnmarkedLosses()
 	s.addLinkHeaders(links)
 	for _, packetIDs := range s.groupPackets() {

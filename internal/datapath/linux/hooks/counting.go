@@ -53,6 +53,14 @@ func (a assembler) countFlow(event bpf.Memory) {
 	a.Block(func(end bpf.Label) { a.addToCounter(a.findFlowCounter(event, end), "Count", event) })
 }
 
+// countMarkedArrival counts a marked packet from a tunnel, and dates it afterwards. Each packet that another CPU has counted before
+// it, or has passed while the counter was created, therefore has an earlier time in the fingerprint ring.
+func (a assembler) countMarkedArrival(event bpf.Memory) {
+	a.startFlowCounter(event)
+	a.countFlow(event)
+	a.setTime(event)
+}
+
 // countQueued notes that the packet enters the qdisc, and sets the CounterID and the Count of event to what its flow
 // counter must reach when it is sent.
 func (a assembler) countQueued(event bpf.Memory) {

@@ -62,8 +62,7 @@ func (a assembler) followArrival(event bpf.Memory) {
 				bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), unfollowed)
 			}
 			a.openSlot(event, a.findFreeSlot(event, unfollowed))
-			a.startFlowCounter(event)
-			a.countFlow(event)
+			a.countMarkedArrival(event)
 			a.reportEvent(event, Arrived)
 			a.Jump(end)
 		})
