@@ -68,14 +68,19 @@ func (c *collector) waitForDrops(suffix string, maxSegmentCount int, countLost f
 	})
 }
 
+// A kernel may skip the program in an interrupt, so no timer may cause a drop. The shapers delay nothing and no acknowledgement returns,
+// so a timer only retransmits single segments, which pass.
 func TestDropHistoryHasTheSegmentsThatGuestsLose(t *testing.T) {
+	const portSeries, segmenter, limiter = ">" + conformance.SourcePortName, "tbf rate 400gbit burst 1600 limit 2000", "tbf rate 400gbit burst 64kb limit 2000"
 	for name, test := range map[string]struct {
 		hostIndex     int
 		fault, series string
 	}{
-		"the queue of the port":     {1, "tc qdisc add dev tap0 root tbf rate 50mbit burst 8kb limit 30kb", ">" + conformance.SourcePortName + " queue_full"},
-		"the queue of the underlay": {0, "tc qdisc add dev eth0 root tbf rate 50mbit burst 8kb limit 30kb", "> queue_full"},
-		"the receiver's firewall":   {1, "nft add rule inet lab acl oifname tap0 meta length '>' 1000 numgen inc mod 20 == 5 drop", ">" + conformance.SourcePortName + " netfilter"},
+		"segments at the port":     {1, "tc qdisc add dev tap0 root " + segmenter, portSeries + " queue_full"},
+		"buffers at the port":      {1, "tc qdisc add dev tap0 root " + limiter, portSeries + " queue_full"},
+		"segments at the underlay": {0, "tc qdisc add dev eth0 root " + segmenter, "> queue_full"},
+		"buffers at the underlay":  {0, "tc qdisc add dev eth0 root " + limiter, "> queue_full"},
+		"the receiver's firewall":  {1, "nft add rule inet lab acl oifname tap0 meta length '>' 2000 numgen inc mod 3 == 0 drop", portSeries + " netfilter"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -85,18 +90,25 @@ func TestDropHistoryHasTheSegmentsThatGuestsLose(t *testing.T) {
 				host.startAgent(t)
 				collectors[index] = connectCollector(t, host.Dial)
 			}
-			client, server := dialAddresses(t, hosts, flow.TCP, netip.AddrPortFrom(guestAddresses[0], 4000), netip.AddrPortFrom(guestAddresses[1], 5000))
+			const connectionCount, windowSize = 40, 9 * 1400
+			var clients, servers [connectionCount]net.Conn
+			for index := range uint16(connectionCount) {
+				clients[index], servers[index] = dialAddresses(t, hosts, flow.TCP, netip.AddrPortFrom(guestAddresses[0], 4000+index), netip.AddrPortFrom(guestAddresses[1], 5000+index))
+			}
+			requireSuccess(t, hosts[1].guest.RunIP("rule add iif lo priority 1 blackhole"))
 			runShell(t, hosts[test.hostIndex], test.fault)
-			const byteCount = 2 << 20
-			go func() { _, _ = client.Write(make([]byte, byteCount)) }() // A failure makes the read time out.
-			requireSuccess(t, server.SetReadDeadline(time.Now().Add(2*waitTimeout)))
-			_, err := io.CopyN(io.Discard, server, byteCount)
-			requireSuccess(t, err)
-			countLost := func() int {
-				sender, senderError := switchtest.ReadTCPInfo(client)
-				receiver, receiverError := switchtest.ReadTCPInfo(server)
-				requireSuccess(t, senderError, receiverError)
-				return int(sender.Data_segs_out - receiver.Data_segs_in)
+			for _, client := range clients {
+				_, err := client.Write(make([]byte, windowSize))
+				requireSuccess(t, err)
+			}
+			countLost := func() (lostCount int) {
+				for index, client := range clients {
+					sender, senderError := switchtest.ReadTCPInfo(client)
+					receiver, receiverError := switchtest.ReadTCPInfo(servers[index])
+					requireSuccess(t, senderError, receiverError)
+					lostCount += int(sender.Data_segs_out) - int(receiver.Data_segs_in)
+				}
+				return lostCount
 			}
 			if countLost() == 0 {
 				t.Fatal("the fault has dropped no segment")

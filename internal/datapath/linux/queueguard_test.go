@@ -116,7 +116,7 @@ func TestBufferIsSplitOnlyIfTheQueueHasRoomAtThatMoment(t *testing.T) {
 		o.startAgents(t)
 		client, server := o.traceFlow(t, flow.TCP, 1)
 		sent := o.writeBuffer(t, client, "eth0", length, isSplitExpected)
-		runCommands(t, sender.Namespace, fmt.Sprint("tc qdisc change dev eth0 root handle 1: tbf rate 100mbit burst 20000 limit ", queueLimit), "ping -c 1 "+sender.peer.String())
+		runCommands(t, sender.Namespace, fmt.Sprint("tc qdisc change dev eth0 root handle 1: tbf rate 10gbit burst 10000000 limit ", queueLimit), "ping -c 1 "+sender.peer.String())
 		receiveData(t, server, sent)
 		c := o.collectors[0]
 		c.fetch()
