@@ -69,7 +69,30 @@ The mark then has the count 1 at the entry and 4 at the exit, or the buffer leav
 The first leave at each flow counter now reads the entry's counter again, and reports the difference as `concurrent_count`. That much of the deficit up to the next anchor is uncertain instead of missing.
 
 After that, 1 of 320 traces was `sample_incomplete`. Its first two marks had the counts 1 and 5 at the sender's exit, and 1 and 2 at the receiver's entry, so the buffer probably overtook the mark on the link.
-No counter can tell that from a loss of 3 packets there, because the receiver counts a flow only from its first mark. It stays inconclusive.
+No counter can tell that from a loss of 3 packets there, because the receiver counts a flow only from its first mark.
+
+### On a link
+
+Fingerprints can. If only the counts withhold `no_loss`, both ends list the connection's packets within 100 ms of its first and its last mark. A packet that left on one side of the mark and arrived on the other is
+uncertain instead of missing. Each end takes the interval from its own record, so no clock is compared, and it costs one round trip.
+
+| option | result |
+|---|---|
+| Start the receiver's counter before the first mark | Not built. The offset cancels: the deficit between two marks stays the same. |
+| Excuse what the sender sent during the mark's transit | Not built. Within the clocks' uncertainty it excuses a lost burst too. |
+| Match the sender's list at the receiver, as for a rare loss | Not built. A match has no exact end, and a retransmission would stand in for its lost original. |
+| **List both sides at the sender, and one at the receiver** | Chosen. Each equal departure on the other side explains one arrival. |
+
+The Linux agent dated a marked arrival before it created the counter, which takes 50 to 250 µs. It now dates it afterwards, so a packet that passed meanwhile is before the mark in the ring too.
+
+The natural rate is too low to measure a gain, so an `htb` class in the router delayed one size of the replies by about 1 ms. Each trace had 10 HTTP connections a second, on 4 busy cores.
+
+| delayed | before | after |
+|---|---|---|
+| Acknowledgements, so buffers overtake first marks | 0 of 9 `no_loss` | 9 of 9 |
+| Segments, so last marks overtake buffers, and TCP retransmits needlessly | With 32 checked marks, 27 to 39 packets were missing | With 128, 2 of 8 `no_loss`, and 4 to 6 packets missing in the others |
+
+The first limit of 8 checked marks was too low for either. What remains in the second row was not analysed. The rings start with a trace's first mark, so nothing shows the packets that overtake that one.
 
 ## Details at 0.4.0
 

@@ -66,3 +66,15 @@ another goroutine. In 48 fills on busy cores the size then fell to 95 to 98%; th
 
 It failed in three whole runs, and in none of 6 by itself. The saved history showed the cause: the sampler closed 1.4 ms after its last ID, and 7 packets of the flow, at 5,000 a second, had matched meanwhile.
 Three unmarkable packets after the last mark counted as a pause, which makes the counts partial. The counts already ignore a tail of under 50 ms, and the test for a pause now does too.
+
+## Tests that depend on timers
+
+The test machine's kernel skips the tracepoints' programs for about 0.2% of the packets that timers send (linux-agent.md). To find the tests that this can fail, an overlay made the programs return at once
+while a process of one user ID was current, and busy loops of that user took 20 to 50% of each core. Tests under QEMU have another kernel.
+
+| test | with the injected skip | cause | fix |
+|---|---|---|---|
+| `TestDropHistoryHasTheSegmentsThatGuestsLose` | Both shapers' cases missed about a fifth of the drops | The shaper's timer released a segment, whose acknowledgement clocked the next buffers into the full queue. | The shapers delay nothing, and no acknowledgement returns. |
+| `TestFateOfAMarkedPacket/no_IPv6_neighbor` | A gap in 6 of 8 runs | The resolution's timer dropped the packet. | The test fails the neighbor entry itself, which runs the same kernel function. |
+| `TestBulkTCPIsCountedInSegmentsAndNoIDIsShared` | No count of leaves in 3 of 8 runs | The machine's default is BBR, which paces from a timer. With Reno 1 of 8 failed, after a tail loss probe. | The guests of that package use Reno, and send no such probes. |
+| `TestBufferIsSplitOnlyIfTheQueueHasRoomAtThatMoment` | Passed | From reading it: the shaper's timer sent the marked segment. | The burst covers the whole queue. |

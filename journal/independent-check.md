@@ -194,7 +194,7 @@ without marked packets, or real hosts. `upgrade` followed the steps of 0.2.0, wi
 | A lossy link is `mark_unverified`, in 6 of 170 traces without a tracer fault. | The first four had per-trace arming and a translating sender, which was chance. Each path has over 4 routers and no declared failover groups. In those three runs, 51 of 166 traces of such a link ended so, against 8 of 353 on shorter paths. | Already in the README. |
 | A `no_loss` states a period that ends 0.4 s before its last mark. | Probably the uncertain clock of a collector that was cut off. | Listed. |
 | A reply direction without marks has a node at a load balancer, in 2 verdicts. | A predicted origin restarted before its final report. | Listed. |
-| On real hosts with saturated cores, bulk TCP lost 184 of 587,883 packets, and the pings none. Some traces across the kill of an agent waited until their deadline. | Not found. The run has no untraced bulk flow as a control, and does not record when or where a packet was lost. It did not recur on idle cores, which proves nothing. | Listed. |
+| On real hosts with saturated cores, bulk TCP lost 184 of 587,883 packets, and the pings none. Some traces across the kill of an agent waited until their deadline. | Not found. The run has no untraced bulk flow as a control, and does not record when or where a packet was lost. It did not recur on idle cores, which proves nothing. | Fixed by ecf131c7; see [linux-compact-mark](linux-compact-mark.md#a-kill-during-a-split). |
 | With agents of 0.3.0, the upgrade turns a denial behind a load balancer into `delivered_elsewhere`, and lossy links into `mark_unverified`. | Those agents report no floods and keep no fingerprints. | The changelog says so. It lasts until the agents are upgraded. |
 
 Four checks became weaker, each for a behaviour that was looked up in the code and its evidence:

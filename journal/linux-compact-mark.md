@@ -73,6 +73,17 @@ and iperf3 6.6 Gbit/s (5.8 to 6.8) without agents, 5.5 (5.3 to 5.5) with idle on
 From guest to guest the gain is below the noise. In three alternating rounds, traced iperf3 had 3.4 to 3.7 Gbit/s before and 3.5 to 3.7 after, against 5.1 to 5.5 without agents, and the p99 of a write
 was 126 to 148 µs before and 150 to 195 µs after, against 88 to 101. The goal is still missed. The next step is to measure with a kernel for each host, and then to attach the tracepoints for less of the time.
 
+## A kill during a split
+
+One audit run lost 184 TCP packets, which is 4 buffers of 46 segments. The kernel detaches a killed agent's programs one by one, and ecf131c7 keeps the splitter's. To see whether that was the cause, the audit's `real-hosts`
+network got a second, untraced iperf3 flow on the same hosts. The first had traces of 100 marks a second throughout. Each run had 10 faults, on 4 saturated cores, and each flow sent 444,000 to 476,000 packets.
+
+| build | faults | traced flow lost | untraced flow lost |
+|---|---|---|---|
+| Without ecf131c7, two runs | The sender's agent is killed | 468, 280 | 0, 0 |
+| With it | The same | 0 | 0 |
+| With it | The receiver's is killed, and both are paused and stopped | 0 | 0 |
+
 ## Open
 
 - The segments of a split buffer hold up to 44 more entries until they leave. A queue that goes from half full to full in that time drops as many more packets.

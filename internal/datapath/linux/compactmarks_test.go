@@ -114,7 +114,7 @@ func buildOverlay(t testing.TB, config overlayConfig) *overlay {
 		if config.hasGateway {
 			peerIndex = 1
 		}
-		h.guest = switchtest.CreateNamespace(t)
+		h.guest = createGuest(t)
 		requireSuccess(t, enableIPv6(h.guest), h.ConnectWithOffloads("tap0", h.guest, "eth0", o.guestMTU),
 			h.RunIP(o.formatTunnelCommand("vxlan0", o.getNetwork(index), index, peerIndex), "link add br0 up type bridge mcast_snooping 0", "link set vxlan0 master br0", "link set tap0 master br0"),
 			h.guest.RunIP(formatAddressCommand(o.getGuestAddress(side, false), "eth0"), fmt.Sprint("route add default via ", o.getGuestAddress(side, true))))

@@ -46,12 +46,20 @@ func waitUntil(t testing.TB, description string, isDone func() bool) {
 	}
 }
 
+// createGuest returns a namespace whose TCP neither paces, as BBR does, nor sends tail loss probes. Both use timers, and a kernel may
+// skip the tracepoints' programs in an interrupt. The timers of a VM never run on its host.
+func createGuest(t testing.TB) *netns.Namespace {
+	guest := switchtest.CreateNamespace(t)
+	requireSuccess(t, guest.SetParameter("ipv4/tcp_congestion_control", "reno"), guest.SetParameter("ipv4/tcp_early_retrans", "0"))
+	return guest
+}
+
 func startPair(t testing.TB) (hosts [2]*pairedHost) {
 	requireLinuxHost(t)
 	namespaces := [2]*netns.Namespace{switchtest.CreateNamespace(t), switchtest.CreateNamespace(t)}
 	requireSuccess(t, namespaces[0].ConnectWithOffloads("eth0", namespaces[1], "eth0", 1600))
 	for index, namespace := range namespaces {
-		h := &pairedHost{guest: switchtest.CreateNamespace(t), peer: netip.AddrFrom4([4]byte{192, 0, 2, byte(2 - index)})}
+		h := &pairedHost{guest: createGuest(t), peer: netip.AddrFrom4([4]byte{192, 0, 2, byte(2 - index)})}
 		var err error
 		h.Host, err = linuxhost.Start(namespace, t.TempDir())
 		requireSuccess(t, err)

@@ -71,8 +71,7 @@ func (o *overlay) stopBackgroundTraffic(t testing.TB) {
 			return err
 		}))
 	}
-	guest := o.hosts[0].guest
-	requireSuccess(t, guest.SetParameter("ipv4/tcp_early_retrans", "0"), guest.RunIP(fmt.Sprintf("route add %s dev eth0 rto_min 100s", o.getGuestAddress(1, false))))
+	requireSuccess(t, o.hosts[0].guest.RunIP(fmt.Sprintf("route add %s dev eth0 rto_min 100s", o.getGuestAddress(1, false))))
 }
 
 // The tests write bufferSegmentCount segments to a qdisc of queueLimit entries. A buffer has at most half of the initial congestion window.

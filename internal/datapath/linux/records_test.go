@@ -83,7 +83,7 @@ func TestFateOfAMarkedPacket(t *testing.T) {
 		"unreachable route":     {[]string{"ip route add unreachable 198.51.100.0/24"}, packet.Template{Flow: unrouted}, 1, "no_route"},
 		"blackhole route":       {[]string{"ip route add blackhole 198.51.100.0/24"}, packet.Template{Flow: unrouted}, 1, "blackhole_route"},
 		"no IPv6 neighbor": {[]string{
-			"sysctl -w net.ipv6.conf.all.disable_ipv6=0 net.ipv6.conf.all.forwarding=1 net.ipv6.neigh.vm2.retrans_time_ms=100", "ip link set vm2 arp on",
+			"sysctl -w net.ipv6.conf.all.disable_ipv6=0 net.ipv6.conf.all.forwarding=1", "ip link set vm2 arp on",
 			"ip address add fe80::9/64 dev vm2 nodad", "ip -6 route add fd00::/64 dev vm2",
 		}, packet.Template{Flow: ipv6}, 1, "no_neighbor"},
 		"above the MTU of a bridge port": {[]string{
@@ -141,6 +141,10 @@ func TestFateOfAMarkedPacket(t *testing.T) {
 					requireSuccess(t, f.runTC(arguments))
 				}
 				requireSuccess(t, f.SendFromTunnel(mark.Mark{Tag: 1, HopIndex: test.hopIndex}.Append(nil), buildFrame(test.template)))
+				if name == "no IPv6 neighbor" {
+					// The resolution's timer would do the same after 3 s, but a kernel may skip the tracepoint in an interrupt.
+					waitUntil(t, "the resolution has failed", func() bool { return f.host.RunIP("neighbor change fd00::2 dev vm2 nud failed") == nil })
+				}
 			})
 			if actual := describeEvents(observed); actual != test.expected {
 				t.Errorf("the records are %q, expected %q", actual, test.expected)
