@@ -53,3 +53,21 @@ lines (`--log-format text`, `--log-level debug`); administrative requests are lo
 The playbook has the dashboard, and the first command for each alert.
 The alert rules expect every node in a Prometheus job whose name starts with `hoptrace`. The example configurations bind the metrics
 address to loopback; change that for a Prometheus on another machine.
+
+## Release 0.4.0
+
+The packages of 0.3.0 and 0.4.0 were installed in an overlay of the root directory, without systemd, and docs/upgrade.md was followed with three controllers, two collectors and two Linux agents on VXLAN.
+That included both ways back to 0.3.0. The guests lost none of 7,144 pings.
+
+| finding | change |
+|---|---|
+| A new comment in `controller.yaml` makes dpkg ask about that file on every controller | The file equals that of 0.3.0 again |
+| Without an argument, `build.sh` gave the version `0.0.0-dev.N`, which sorts below every installed release | It takes the changelog's first heading |
+| Ten links of the scenarios' reference did not resolve in the package | It is installed beside the manual; all 255 links resolve |
+| `hoptrace check` fails with `404 Not Found` at a controller or collector of 0.3.0 | The page says so |
+| A verdict's first lines cut the name of every nftables rule after its family | The bound is 11 words, from 9 |
+
+The tutorial runs in one `unshare` shell, so that `exit` removes everything. Its test writes the page's blocks to the standard input of bash. It passed 40 of 40 runs, four at a time on three busy cores,
+and 20 of 20, five at a time beside six busy loops, in 25 to 34 s each.
+
+In a fresh clone, as `nobody`, on two cores of a busy machine and with empty caches, the demo took 171 s and `go test -short ./...` then 239 s, most of it for compiling. With a warm build cache the tests took 90 s.
