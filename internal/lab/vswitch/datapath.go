@@ -99,23 +99,25 @@ func (d *datapath) Drain(tag mark.Tag, done func()) {
 }
 
 func (d *datapath) drainJobs(tag mark.Tag, done func()) {
+	d.owner.config.Underlay.DrainReceiveQueue(func() { d.drainBacklog(func() { d.drainListedJobs(tag, done) }) })
+}
+
+func (d *datapath) drainListedJobs(tag mark.Tag, done func()) {
 	s := d.owner
-	s.config.Underlay.DrainReceiveQueue(func() {
-		waiter := &drainWaiter{source: d, tag: tag, done: done}
-		s.mutex.Lock()
-		if s.datapath == d && len(s.tracker.classified)+len(s.tracker.anyJobs) > 0 {
-			s.mutex.Unlock()
-			waiter.setCountedFlows(d.agent.ListCountedFlows(tag))
-			waiter.waitsForAllUnmarked, waiter.waitsForCountedVisits = d.agent.HasPrefixCounter(tag), d.agent.HasHopCounter(tag)
-			s.mutex.Lock()
-		}
-		s.tracker.addWaiter(waiter)
-		isComplete := waiter.jobCount == 0
+	waiter := &drainWaiter{source: d, tag: tag, done: done}
+	s.mutex.Lock()
+	if s.datapath == d && len(s.tracker.classified)+len(s.tracker.anyJobs) > 0 {
 		s.mutex.Unlock()
-		if isComplete {
-			completeDrains([]*drainWaiter{waiter})
-		}
-	})
+		waiter.setCountedFlows(d.agent.ListCountedFlows(tag))
+		waiter.waitsForAllUnmarked, waiter.waitsForCountedVisits = d.agent.HasPrefixCounter(tag), d.agent.HasHopCounter(tag)
+		s.mutex.Lock()
+	}
+	s.tracker.addWaiter(waiter)
+	isComplete := waiter.jobCount == 0
+	s.mutex.Unlock()
+	if isComplete {
+		completeDrains([]*drainWaiter{waiter})
+	}
 }
 
 func (d *datapath) SendProbe(probe agent.Probe) { d.owner.sendProbe(d, probe) }

@@ -67,12 +67,12 @@ func TestProbeCreatesNoSession(t *testing.T) {
 	})
 }
 
-// measureDrain returns the virtual time that Drain takes at the switch id, or -1 if it does not complete.
-func (n *network) measureDrain(id string, tag mark.Tag, whileWaiting func()) time.Duration {
+// measureDrain returns the virtual time that Drain takes at the switch b, or -1 if it does not complete.
+func (n *network) measureDrain(tag mark.Tag, whileWaiting func()) time.Duration {
 	var duration atomic.Int64
 	duration.Store(-1)
 	start := time.Now()
-	n.agents[id].datapath.Drain(tag, func() { duration.Store(int64(time.Since(start))) })
+	n.agents["b"].datapath.Drain(tag, func() { duration.Store(int64(time.Since(start))) })
 	whileWaiting()
 	n.waitUntilIdle()
 	return time.Duration(duration.Load())
@@ -137,10 +137,29 @@ func TestDrainWaitsForTheQueuedPacketsOfItsTag(t *testing.T) {
 				template := packet.Template{Flow: testFlow, Size: 500}
 				n.send(template, 2)
 				// Later packets must not extend the wait.
-				if duration := n.measureDrain("b", test.tag, func() { n.send(template, 2) }); duration != test.expectedDuration {
+				if duration := n.measureDrain(test.tag, func() { n.send(template, 2) }); duration != test.expectedDuration {
 					n.t.Errorf("Drain took %v, expected %v", duration, test.expectedDuration)
 				}
 			})
+		})
+	}
+}
+
+func TestDrainWaitsForTheWholeOfALongReceiveQueue(t *testing.T) {
+	const packetCount, serviceTime = 300, 100 * time.Millisecond
+	const expectedDuration = (packetCount-1)*serviceTime - packetCount*packetInterval
+	for _, tag := range []mark.Tag{testTag, testTag + 1} {
+		runNetwork(t, func(n *network) {
+			n.apply("b", vswitch.Tables{Settings: &vswitch.Settings{ReceiveQueue: vswitch.QueueLimit{Capacity: 1000, PacketsPerSecond: 1 / serviceTime.Seconds()}}})
+			n.startTrace(testFlow, packetCount, false)
+			template := packet.Template{Flow: testFlow}
+			n.send(template, packetCount)
+			if duration := n.measureDrain(tag, func() { n.send(template, 2) }); duration != expectedDuration {
+				n.t.Errorf("Drain of tag %d took %v, expected %v", tag, duration, expectedDuration)
+			}
+			if duration := n.measureDrain(tag, func() {}); duration != 0 {
+				n.t.Errorf("Drain of tag %d took %v with an empty queue, expected 0", tag, duration)
+			}
 		})
 	}
 }
@@ -216,7 +235,7 @@ func TestRestartWithoutAGap(t *testing.T) {
 		n.inject("b", vswitch.Fault{Kind: vswitch.FaultDelay, Delay: time.Second})
 		n.startTrace(testFlow, 9, false)
 		n.send(packet.Template{Flow: testFlow}, 1)
-		if duration := n.measureDrain("b", testTag, func() { n.startAgent("b") }); duration != -1 || n.switches["b"].RuleCount() != 0 {
+		if duration := n.measureDrain(testTag, func() { n.startAgent("b") }); duration != -1 || n.switches["b"].RuleCount() != 0 {
 			n.t.Errorf("Drain of the replaced agent took %v with %d rules left, expected no completion and no rule", duration, n.switches["b"].RuleCount())
 		}
 		n.send(packet.Template{Flow: testFlow}, 1)

@@ -19,10 +19,17 @@ const (
 	classNone = drainClass(mark.MaxTag) + 1
 	// classCompact is a packet with the compact mark, which may be of any tag.
 	classCompact = classNone + 1
+	// classBacklog is a packet that entered the receive queue behind maxListedQueueLength others. A Drain waits for all of
+	// those through the last one. A search of a full queue for each Drain would take longer than forwarding it.
+	classBacklog = classNone + 2
 	// classUnmarked, with a hash of its network and addresses in the other bits, is an unmarked packet. It matters to a
 	// tag that counts its flow.
 	classUnmarked drainClass = 1 << 63
 )
+
+const maxListedQueueLength = 128
+
+func (c drainClass) isListed() bool { return c != classNone && c != classBacklog }
 
 func getUnmarkedClass(tuple flow.Tuple) drainClass {
 	tuple.SourcePort, tuple.DestinationPort = 0, 0
@@ -57,8 +64,10 @@ type drainWaiter struct {
 	waitsForAllUnmarked bool
 	// waitsForCountedVisits adds the jobs with agent.Visit.IsCounted.
 	waitsForCountedVisits bool
-	jobCount              int
-	done                  func()
+	// waitsForBacklog is set if it waits only for the arrival of jobs of classBacklog.
+	waitsForBacklog bool
+	jobCount        int
+	done            func()
 }
 
 func (w *drainWaiter) setCountedFlows(flows []flow.Tuple) {
@@ -69,6 +78,9 @@ func (w *drainWaiter) setCountedFlows(flows []flow.Tuple) {
 }
 
 func (w *drainWaiter) waitsFor(j *job) bool {
+	if w.waitsForBacklog {
+		return false
+	}
 	class := j.tracking.class
 	isAwaitedUnmarked := class&classUnmarked != 0 && (w.waitsForAllUnmarked || w.waitsForCountedVisits && j.tracking.isCounted)
 	mayHaveTag := class == classAny || class == drainClass(w.tag) || class == classCompact && w.tag != agent.AnyTag
@@ -102,6 +114,8 @@ type jobTracking struct {
 	isCounted bool
 	// awaitsArrival is set for an unmarked packet in the receive queue.
 	awaitsArrival bool
+	// backlog holds the job, if that has classBacklog.
+	backlog *heldJobs
 }
 
 // jobTracker lists the jobs of a switch by class, so a delayed flow never delays the watermarks of other traces.
@@ -138,7 +152,7 @@ func (t *jobTracker) link(j *job, class drainClass) {
 	if j.tracking.awaitsArrival = class >= classUnmarked && !j.hasArrived; j.tracking.awaitsArrival {
 		t.awaitingArrivalCount++
 	}
-	if j.tracking.class = class; class != classNone {
+	if j.tracking.class = class; class.isListed() {
 		jobs := t.getJobs(class)
 		j.tracking.index = len(jobs)
 		t.setJobs(class, append(jobs, j))
@@ -149,7 +163,12 @@ func (t *jobTracker) unlink(j *job) {
 	if j.tracking.awaitsArrival {
 		t.awaitingArrivalCount--
 	}
-	if class := j.tracking.class; class != classNone {
+	if held := j.tracking.backlog; held != nil {
+		if j.tracking.backlog = nil; held.backlogTail == j {
+			held.backlogTail = nil
+		}
+	}
+	if class := j.tracking.class; class.isListed() {
 		jobs := t.getJobs(class)
 		last := len(jobs) - 1
 		jobs[last].tracking.index = j.tracking.index
@@ -166,7 +185,11 @@ func (t *jobTracker) add(j *job) {
 // addCopy adds child, for which the waiters of parent also wait.
 func (t *jobTracker) addCopy(child, parent *job) {
 	t.jobCount++
-	t.link(child, parent.tracking.class)
+	class := parent.tracking.class
+	if class == classBacklog {
+		class = classAny
+	}
+	t.link(child, class)
 	child.tracking.waiters = append(child.tracking.waiters, parent.tracking.waiters...)
 	for _, waiter := range parent.tracking.waiters {
 		waiter.jobCount++
@@ -195,6 +218,30 @@ func (t *jobTracker) reclassify(j *job, class drainClass) (completed []*drainWai
 func (t *jobTracker) remove(j *job) []*drainWaiter {
 	t.jobCount--
 	return t.reclassify(j, classNone)
+}
+
+// addToBacklog notes that held has j, which is of classBacklog.
+func (h *heldJobs) addToBacklog(j *job) {
+	if j.tracking.backlog = h; h.backlogTail == nil || compareReleases(h.backlogTail, j) < 0 {
+		h.backlogTail = j
+	}
+}
+
+// drainBacklog calls done once the current jobs of classBacklog have arrived.
+func (d *datapath) drainBacklog(done func()) {
+	s, waiter := d.owner, &drainWaiter{source: d, waitsForBacklog: true, done: done}
+	s.mutex.Lock()
+	for index := range s.held {
+		if tail := s.held[index].backlogTail; tail != nil {
+			tail.tracking.waiters = append(tail.tracking.waiters, waiter)
+			waiter.jobCount++
+		}
+	}
+	isComplete := waiter.jobCount == 0
+	s.mutex.Unlock()
+	if isComplete {
+		done()
+	}
 }
 
 // addWaiter makes waiter wait for the current jobs that concern it.

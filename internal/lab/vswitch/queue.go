@@ -157,6 +157,8 @@ type heldJobs struct {
 	timer        agent.Timer
 	// isReleasing is set while releaseJobs runs. It lets only one goroutine release, which keeps the order.
 	isReleasing bool
+	// backlogTail is the job of classBacklog that arrives last, or nil.
+	backlogTail *job
 }
 
 // removeQueued removes and returns the jobs that have not left the switch, in the order of their release.
@@ -183,6 +185,9 @@ func (s *Switch) hold(j *job, delay time.Duration, next stage) {
 		return
 	}
 	s.waiting.add(j, next)
+	if next == stageArrive && j.waitingQueue != nil && j.waitingQueue.heldCount > maxListedQueueLength {
+		class = classBacklog
+	}
 	completed := s.tracker.reclassify(j, class)
 	if next == stageLink && s.config.LinkClock != nil {
 		s.mutex.Unlock()
@@ -192,7 +197,9 @@ func (s *Switch) hold(j *job, delay time.Duration, next stage) {
 	}
 	now, held := s.config.Clock.Now(), &s.held[int(j.frame.Label.FlowID)%len(s.held)]
 	j.release = jobRelease{holdTime: now, time: now + delay, sequence: held.nextSequence, stage: next}
-	held.nextSequence++
+	if held.nextSequence++; class == classBacklog {
+		held.addToBacklog(j)
+	}
 	if heap.Push(&held.jobs, j); held.jobs[0] == j && !held.isReleasing {
 		s.setReleaseTimerLocked(held, delay)
 	}
