@@ -75,6 +75,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [dead-switches](dead-switches.md) | One rate of redials for the fleet, outages for two collectors, a zone as one switch, heartbeats | The wait behind a dead zone fell from 60 to 10 s |
 | [dormant-traces](dormant-traces.md) | Traces that wait for dead switches count against no start limit, and a collector sheds their excess | A flood into a dead zone no longer stops all starts |
 | [start-limit](start-limit.md) | The limit of running traces follows the traces that end, and long phases run in parallel at once | An overloaded collector gave 61 verdicts a second instead of 26 |
+| [late-advances](late-advances.md) | A late advance postpones no fetch, excuses no dead switch, and moves the deadline at most three times | The longest wait of a full `zone-loss` fell from 299 to 84 s |
 | [slow-collectors](slow-collectors.md) | A lagging collector measures its share of a core | With 2% of one, the longest wait fell from 55 to 4.2 s |
 | [mark-budget](mark-budget.md) | Traces reserve their rates along their paths, and batch traces pause without room | A gateway stays within its budget, with the same verdicts |
 | [collector-cost](collector-cost.md) | Fewer messages, one event loop, and admission of whole traces | Cost follows the number of messages, not their size |

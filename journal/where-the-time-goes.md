@@ -72,7 +72,7 @@ Most of the 520 misses are links at that time; whether the lab's delays caused t
 | The limit | 11.6 | 21.0 | 47.8 | 73.7 | 13.4 |
 
 That is 3 times the limit at the median and 5 times at p99. From 30 to 80 s a collector computed on 1.5 to 3.8 cores, spent 0.5 in the kernel and had about one more runnable; a controller computed on 2.7. Disks took 0.1.
-Up to p90 the traces wait for CPU time: 29 ms for each verdict, where 16 cores at 1,000 a second allow 16. **The last ones** were marked in time and then stayed in their proof until near the deadline. That is not explained.
+Up to p90 the traces wait for CPU time: 29 ms for each verdict, where 16 cores at 1,000 a second allow 16. **The last ones** were marked in time and then stayed in their proof until near the deadline. [late-advances.md](late-advances.md) has the cause.
 
 It met 5 of 17 measured targets: no engineer refused, the zone's notice and rows, the switches' budget, and memory. One of 120,754 verdicts had an untrue `hop_unreachable`; 49f274be changes its likely cause, and was not run here.
 The run without automation was not made.
@@ -100,4 +100,4 @@ A second `peak`, at 32fb8991, was stopped by mistake while it was being judged.
 - **The wait** of `peak`, `incident` and `backlog` is at its limit. Only a smaller sample or a higher rate would shorten it.
 - **CPU time** on `peak` is 12 to 13 ms, nearly 4 times the calculated 3.4. A collector's summaries, handshakes and messages take a fifth each, and their numbers have not fallen.
   The controllers' fixed cost of Raft and two HTTP calls a trace already make 2.7 ms ([controller-floor.md](controller-floor.md)).
-- **`zone-loss`** needs about half the CPU time for each verdict, and the cause of its long proofs.
+- **`zone-loss`** needs about half the CPU time for each verdict.

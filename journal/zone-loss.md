@@ -77,9 +77,9 @@ The second was scored with the reverted definition. [Dormant traces](dormant-tra
 On 26 machines whose hosts took up to 3 cores of each, at 73cea6b4. These findings are from 276 traces of its history.
 
 - **The one wrong verdict** was `hop_unreachable` for a trace that began 6 s after the power returned, and ended within 3 s without a dial error. The switch was still listed as down, and its dial probably waited for its turn.
-  For 2 minutes after a zone's return, a switch of it now needs a new failure. A unit test covers that; the run was not repeated. Switches without a zone keep the race.
+  For 2 minutes after a zone's return, a switch of it now needs a new failure. A unit test covers that; the run was not repeated.
 - **Engineers' misses.** The 14 that the report lists are `hop_unreachable` from the run's first 20 s, before or at the loss: a switch of the path died after the reference's sample and before the verdict.
-- **Unexplained: about 4,000 traces took 270 s.** Of the 120 in the excerpt, all began in the 27 s around the loss, 89 have `mark_unverified` packets, and 118 ended 85 to 105 s after the return.
+- **About 4,000 traces took 270 s,** which [late-advances.md](late-advances.md) explains. Of the 120 in the excerpt, all began in the 27 s around the loss, 89 have `mark_unverified` packets, and 118 ended 85 to 105 s after the return.
   The three that were read had lost packets on a link to a pair with a dead member. In their last 40 s their collector advanced them only every 3 to 10 s, mostly with a timer 1 ms ahead.
   That is the timer of `awaitFingerprints`, so a query may stay open and repeat the analysis at each answer. They may also have waited for a standby whose outage was never verified.
   The simulator ends such traces after 65 to 90 s. A stored verdict lacks the premises that were pending, so the next step is to log them for a trace that has been in its proof phase for 100 s.
