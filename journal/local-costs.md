@@ -34,6 +34,7 @@ The agents for Open vSwitch and Linux do not depend on the reserve. The rest is 
 |---|---|
 | The batcher and the combiner no longer reset a timer. After a reset the runtime scans all timers of the processor, and each waiting API call has one | `timers.adjust` fell from 1.4 to 0.5% of the controllers, at 150 traces/s of one packet a second. It was 1.8% at full size |
 | A summary reuses its list of vanished marks, and four other lists are sized or skipped | 513 to 480 and 482 KiB allocated a trace at 50 traces/s, and 340 to 333 at 150. The CPU time is below the noise. 1,000 simulated schedules gave the same report |
+| The gauge `unreachable_switches` counts without listing the waiting traces. It was 4.2% of the controllers in full `zone-loss`, whose lab reads it twice a second | 44 to 45 ms became 15 ms for each read, all under the mutex of the commits. That is three runs of a benchmark with 9,100 switches and 30,000 traces |
 
 ## Not built
 
@@ -46,6 +47,7 @@ A log of every message of three traces showed none that is repeated without a pu
 | Sealing clones only what it keeps | Under 1% of a collector | It would have to detach fields of the log for the clone |
 | No signature for a commit without a new grant | Under 1% of the controllers | A subscription would have to know which grants its collector has |
 | `GOMAXPROCS` falls faster. It is 2 to 6 at full size, for under one core of work | At most 3%, by the scheduler's share | The acknowledgement p99 has 2 ms of margin, and 4 cores cannot show the effect |
+| One claim for all equal marks at a hint | 2 to 6% of a collector in `zone-loss` | Which epochs get a claim depends on each mark's time |
 | A larger heap | Garbage collection is 16% of a collector and 9% of a controller | Memory misses its target too |
 
 A third of a collector's live heap belongs to `crypto/tls` connections, and a ninth to resumable sessions. The loss wait was not changed: its p99 was 19.3, 19.4 and 20.2 s in the three runs above, of 1,167 traces each.

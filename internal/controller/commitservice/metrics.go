@@ -29,9 +29,7 @@ func newMetrics(s *Service) *metrics {
 		return float64(len(s.ListCollectors()))
 	})
 	addGauge("overdue_traces", "Traces of the whole cluster that have no verdict a minute after their deadline.", s.CountOverdueTraces)
-	addGauge("unreachable_switches", "Switches that no collector can reach, and that running traces have on their path.", func() int {
-		return len(s.ListWaitedSwitches(func(string) bool { return true }))
-	})
+	addGauge("unreachable_switches", "Switches that no collector can reach, and that running traces have on their path.", s.CountWaitedSwitches)
 	return &metrics{
 		commits:        newCounter("commits_total", "Updates that collectors proposed to this controller for the current version of their own traces."),
 		staleCommits:   newCounter("stale_commits_total", "Updates that were ignored, because the trace had changed or was not the collector's."),

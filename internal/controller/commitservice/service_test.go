@@ -390,6 +390,9 @@ func TestOutageReachesOtherCollectorsAndIsListedOnlyWithWaitingTraces(t *testing
 	if listed := switches[0].ToMessage(traceid.Format); len(switches) != 1 || listed.GetSwitchId() != "router-1" || !listed.GetIsDown() || listed.GetRunningTraceCount() != 1 {
 		t.Errorf("switches = %v, expected router-1 as down with 1 trace", switches)
 	}
+	if count := controller.CountWaitedSwitches(); count != 1 {
+		t.Errorf("count of waited switches = %d, expected 1", count)
+	}
 	if switches := controller.ListWaitedSwitches(func(tenant string) bool { return tenant == "tenant-2" }); len(switches) > 0 {
 		t.Errorf("another tenant sees %v", switches)
 	}

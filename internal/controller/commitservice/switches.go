@@ -55,6 +55,24 @@ func (s *Service) ListWaitedSwitches(isVisible func(tenant string) bool) (switch
 	return switches
 }
 
+// CountWaitedSwitches returns the length of ListWaitedSwitches for all tenants. It reads only one trace of most switches.
+func (s *Service) CountWaitedSwitches() (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := s.now()
+	for _, outage := range s.health.ListAwaitedOutages(now) {
+		for tag := range s.health.IterateWaitingTraces(now, outage.GetSwitchId()) {
+			if trace := s.traces[tag]; trace != nil && !trace.State.GetDecided() {
+				if s.isListedLocked(now, outage) {
+					count++
+				}
+				break
+			}
+		}
+	}
+	return count
+}
+
 // ToMessage returns w as the API shows it. formatID returns the ID of a trace.
 func (w WaitedSwitch) ToMessage(formatID func(mark.Tag) string) *pb.UnreachableSwitch {
 	message := &pb.UnreachableSwitch{SwitchId: w.ID, Duration: durationpb.New(w.Duration), IsDown: w.IsDown, RunningTraceCount: uint32(len(w.Traces))}

@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -158,17 +159,26 @@ func (h *SwitchHealth) GetCertificateRefusal(now time.Duration, switchID string)
 
 // ListWaitingTraces returns the traces that were last reported to have switchID on their path, the newest first.
 func (h *SwitchHealth) ListWaitingTraces(now time.Duration, switchID string) (tags []mark.Tag) {
-	o := h.outages[switchID]
-	if o == nil || now-o.waitingTime > maxWaitingAge {
-		return nil
-	}
-	for _, waiting := range o.waitingByCollector {
-		if now-waiting.reportTime <= maxWaitingAge {
-			for _, tag := range waiting.tags {
-				tags = append(tags, mark.Tag(tag))
-			}
-		}
+	for tag := range h.IterateWaitingTraces(now, switchID) {
+		tags = append(tags, tag)
 	}
 	slices.SortFunc(tags, func(a, b mark.Tag) int { return cmp.Compare(b, a) })
 	return slices.Compact(tags)
+}
+
+// IterateWaitingTraces yields the traces of ListWaitingTraces in any order, and once for each collector that has reported them.
+func (h *SwitchHealth) IterateWaitingTraces(now time.Duration, switchID string) iter.Seq[mark.Tag] {
+	return func(yield func(mark.Tag) bool) {
+		o := h.outages[switchID]
+		if o == nil || now-o.waitingTime > maxWaitingAge {
+			return
+		}
+		for _, waiting := range o.waitingByCollector {
+			for index := 0; index < len(waiting.tags) && now-waiting.reportTime <= maxWaitingAge; index++ {
+				if !yield(mark.Tag(waiting.tags[index])) {
+					return
+				}
+			}
+		}
+	}
 }
