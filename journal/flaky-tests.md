@@ -78,3 +78,6 @@ while a process of one user ID was current, and busy loops of that user took 20 
 | `TestFateOfAMarkedPacket/no_IPv6_neighbor` | A gap in 6 of 8 runs | The resolution's timer dropped the packet. | The test fails the neighbor entry itself, which runs the same kernel function. |
 | `TestBulkTCPIsCountedInSegmentsAndNoIDIsShared` | No count of leaves in 3 of 8 runs | The machine's default is BBR, which paces from a timer. With Reno 1 of 8 failed, after a tail loss probe. | The guests of that package use Reno, and send no such probes. |
 | `TestBufferIsSplitOnlyIfTheQueueHasRoomAtThatMoment` | Passed | From reading it: the shaper's timer sent the marked segment. | The burst covers the whole queue. |
+| `connectors/vxlan-matrix` | 19 of 20 cells were right. One mark of `http/none` was a gap. The shapers' cells had up to 71 gaps, and stayed right. | Probably a delayed acknowledgement. | None: its guests keep their defaults. |
+
+The other tests of `internal/datapath/linux` passed their one run. After the fixes, the first and the third passed 12 of 12 runs with the injected skip, and the second 8 of 8.
