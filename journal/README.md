@@ -161,10 +161,9 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 
 ## Measurements
 
-All but the first are of 0.1.0 or earlier.
-
 | entry | question | result |
 |---|---|---|
+| [release-0.4-runs](release-0.4-runs.md) | How does 0.4.0 do at full size, on one machine? | Every run with its commit and seed. `zone-loss`, `headroom` and the CPU time miss their targets |
 | [full-size-runs](full-size-runs.md) | How does 0.2.0 do at full size, on separate machines? | `peak`, `incident` and the failovers pass every gate. `hot-gateway-overflow` failed one, and `sustained` passed only at a fifth of its rate |
 | [released-figures](released-figures.md) | What did 0.1.0 measure? | Its performance and scaling pages, kept for their methods. Replaced by full-size-runs |
 | [baseline](baseline.md) | What did the first full-size version cost? | Excess p99 of 3.5 to 13.4 s on 10 cores, with cap violations |

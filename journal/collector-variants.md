@@ -70,4 +70,4 @@ A ticket is offered once. The first test hung, because an agent writes its ticke
 The profile is flat: summaries 16%, sending 14%, dials 13%, other work of the tracers 18%, allocation 10% (counted in the others too), receiving 7%, adding records 7%. No local change above was worth more than 8%.
 I infer that cold caches and the number of messages set the cost. Halving it would take another protocol, such as hops that send counts and ID sets in place of records, and one summary that is updated instead of rebuilt. Neither was built, and `incident` was not run again.
 
-[docs/scaling.md](../docs/scaling.md#the-number-of-collectors) has the cost with 1 to 16 collectors. The run with 4 was profiled, and its host withheld CPU time. Why one collector costs more than two was not established.
+docs/scaling.md at 2ff525e2 has the cost with 1 to 16 collectors. The run with 4 was profiled, and its host withheld CPU time. Why one collector costs more than two was not established.

@@ -89,7 +89,7 @@ Profile-guided optimization gained nothing: 2.11 to 2.24 cores against 2.12 to 2
 
 ## The final runs
 
-[scaling.md](../docs/scaling.md#the-knee) has them. `retention` and `failover` passed twice each on idle VMs of 8 cores. On a machine with a load average near 100, `retention` had its gates at zero but failed:
+docs/scaling.md at 2ff525e2 has them. `retention` and `failover` passed twice each on idle VMs of 8 cores. On a machine with a load average near 100, `retention` had its gates at zero but failed:
 the stand-in switches lagged by 13 s, so that running traces filled their share of the quota of 8 MiB, and 2,338 submissions were refused.
 
 After power losses of all controllers at 5,000 a second, the verdicts stopped for most of a minute. In a second such run the controllers were ready and nearly idle, while the clients' process used 7 cores, half of that in the runtime's

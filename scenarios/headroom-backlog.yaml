@@ -1,6 +1,6 @@
 description: >
   Every switch holds the records of 20,000 long traces until 7 GB of them wait, and then releases them out of order.
-  It is meant for several machines (see docs/scaling.md).
+  It is meant for several machines (see README.md).
 
 cluster:
   controller_count: 3

@@ -1,6 +1,6 @@
 description: >
   50,000 traces mark at once on 100,000 switches for 10 minutes, across the loss of a collector and of the leader. It is
-  meant for several machines (see docs/scaling.md). In the overload at the end, the cluster may refuse traces, and must
+  meant for several machines (see README.md). In the overload at the end, the cluster may refuse traces, and must
   finish those that it acknowledges.
 
 cluster:

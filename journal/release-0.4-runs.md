@@ -1,0 +1,49 @@
+# The runs of 0.4.0 at full size
+
+All on an otherwise idle AMD EPYC VM with 32 vCPUs, one run at a time, with fresh seeds. Each group of six ran on a new VM. *Withheld* is the time for which the VM's processors waited for its host.
+
+```sh
+hoptrace-lab run SCENARIO --seed SEED --report report.json > output.txt
+python3 journal/experiments/summarize-run.py report.json output.txt
+```
+
+docs/performance.md and docs/scaling.md at 2ff525e2 have the figures that these replaced, of which most were from 0.2.0.
+
+## At 2ff525e2
+
+| scenario | seed | gates | misses | all waits p99, s | CPU, ms | MiB: nodes, agents | guests' lag, s | withheld, s |
+|---|---|---|---|---|---|---|---|---|
+| `incident` | 640101 | **2 wrong** | 756 of 96,800 | 98.9 | 53.8 | 6,547, 2,587 | 7.0 | 405 |
+| `zone-loss --scale 0.406` | 640102 | void | 183 of 104,000 | 58.3 | 17.0 | 9,619, 1,159 | 1.1 | 15 |
+| `peak-defaults` | 640103 | 0 | 0 of 18,000 | 16.0 | 16.5 | 2,176, 1,454 | 0.05 | 1 |
+| `default-overlays` | 640104 | void | 0 of 22,000 | 35.8 | 19.2 | 2,166, 651 | 0.2 | 2 |
+| `hot-gateway` | 640105 | 0 | 0 of 5,000 | 35.5 | 16.2 | 2,329, 228 | 0.03 | 1 |
+| `hot-gateway-overflow` | 640106 | 0 | **2,829** of 5,000 | 299.6 | 42.8 | 3,456, 1,542 | 0.06 | 3 |
+
+- **The void gates** counted 39,238 and 20,500 wrong verdicts, because the lab lost the sender of each record behind a compact mark. d1edec62 fixed that.
+- **`incident` queued:** acknowledgement p99 62 s, arming p50 12 s, and 147 verdicts a second in its worst minute. Both wrong verdicts were an untrue `hop_stalled` interruption, at gateway-39 and host-18817.
+  Of 220 listed misses, 90 omit a site (89 the overloaded gateway), 49 are `hop_restarted`, 43 `mark_unverified` and 25 `hop_stalled`.
+- **`zone-loss`:** 99.3 to 99.7% on each overlay, 97.4% for engineers, 532 verdicts a second, 5,777 refusals of small tenants, a proof p99 of 45 s, and 34 s through a dead switch.
+- **`hot-gateway-overflow`** ended `records_incomplete` at the deadline. I suspected the product's draining of one busy agent. It was the stand-in gateway, which searched its queue at each drain (af9ccdf8).
+
+## At f87b9e5f
+
+| scenario | seed | gates | misses | all waits p99, s | CPU, ms | MiB: nodes, agents | guests' lag, s | withheld, s |
+|---|---|---|---|---|---|---|---|---|
+| `incident` | 640201 | 0 | 45 of 96,800 | 37.2 | 19.5 | 4,610, 1,603 | 0.8 | 149 |
+| `zone-loss --scale 0.406` | 640202 | **67 wrong** | 737 of 104,000 | 39.6 | 13.0 | 9,674, 971 | 1.3 | 57 |
+| `default-overlays` | 640203 | 0 | 0 of 22,000 | 35.8 | 18.2 | 2,214, 657 | 0.04 | 5 |
+| `sustained`, cut | 640204 | 0 | 0; 1% of 1,500,000 judged | 2.0 | 2.2 | 3,914, 89 | 1.3 | 41 |
+| `headroom --scale 0.25`, cut | 640205 | 0 | 381; 5% of 103,000 judged | 111 | 25.6 | 9,078, 1,841 | 6.6 | 44 |
+| `reboots` | 640206 | 0 | 10 of 600 | 29.5 | | 597, 26 | 0.09 | 0 |
+
+```sh
+sed 's/count: 1200/count: 200/; s/retention: 10m/retention: 2m/' scenarios/sustained.yaml
+sed 's/duration: 630s/duration: 120s/; s/start: 240s/start: 50s/; s/start: 420s/start: 85s/' scenarios/headroom.yaml
+```
+
+- **`incident`:** 24 `hop_restarted`, 13 omissions of the gateway, 6 `mark_lost`, 2 `mark_unverified`.
+- **`zone-loss`:** the two wrong verdicts that were printed call a provisional packet a discovery packet, although it met no hop that restarted or was unarmed. 440 of the misses were submitted in the 20 s in which the zone returned, against 4 in the run before.
+  Of 173 listed misses, 107 are `mark_unverified`, 24 omit a site, 16 are `unsampled_loss`, 13 `hop_unreachable` and 11 `sample_incomplete`.
+- **`sustained`** stayed at 3,700 to 3,900 MiB, and etcd at 65 to 77 MiB. No higher rate was tried.
+- **`headroom`** does not fit: the stand-ins took 4,296 s of CPU time, and the guests skipped 47 million packets. 1,402 traces were not acknowledged, and the acknowledgement p99 was 85 s.
