@@ -55,9 +55,56 @@ At fa2cc2e4, 6 of 69,235 schedules with `--compact-links --seed 9000001` failed,
 Before these fixes, 45 of 60,000 from seed 7000001 failed, and 70.30% were conclusive. The seeds differ, and other changes lie between the two runs.
 The 6 are not analysed: an untrue `records_incomplete` (9020495, 9021158, 9049983), an untrue `sample_incomplete` (9003212), and one unattached record (9007978, 9043674).
 
-A campaign from seed 11000001, at 91545e14, found three wrong answers. They are saved as expected failures, and not analysed: 11022579 (a lost packet counts as delivered), 11109533 (two traces exchange two outcomes)
-and 11068810 (a hop is named without its predecessor's leave). It also found untrue reasons (11081082, 11084906, 11125443, 11139143), unattached records (11014072, 11031945, 11044646, 11095512),
-and a stored record that was never generated (11041591, 11114248).
+A campaign from seed 11000001, at 91545e14, found three wrong answers, whose causes follow. Of its other failures these remain:
+
+| seeds | failure | cause, as far as it is known |
+|---|---|---|
+| 11081082 | An untrue `unsampled_loss` | A hop reorders the packets of four traces by up to 0.5 s. No compact link is needed |
+| 11125443 | The same | Another trace's probes with corrupt marks, probably as in `corrupt-probe-is-withheld` |
+| 11139143 | An untrue `records_incomplete` | The sender's last watermark covers the arrival, but not the uncertainty of the clocks, and later ones are held |
+| 11014072, 11031945, 11044646, 11095512 | Unattached records | The sender loses its records while one of several collectors is cut off from a hop |
+| 11041591, 11114248 | A stored record that the trace never generated | Probably an equal packet with a false mark, or of another trace, is attached |
+
+## Equal packets, again
+
+The three wrong answers had three causes, and only one needed two traces. The situation `equal_packets` combines their ingredients: several traces, retransmissions, a restart or a reroute,
+a slow link or queue, and fragments or a loop. It failed in 17 of 6,000 schedules, against 13 of 150,000, and found further causes.
+
+| cause | seed | fix |
+|---|---|---|
+| A restarted agent has forgotten its keys, and marks for one trace what it had marked for another. Each later hop takes both for one trace. Only the first link was doubted, and only if the trace knew the earlier epoch | 11022579 | An agent reports whether its record memory was used before. A late arrival is left out while a packet of the predecessor could be under way: for 5 s and the receive delay for each link since |
+| An arrival was matched to the leave of a visit that had been left out, and the own leave counted as lost | 11022579 | A late arrival that may be of such a leave is left out, and no equal leave counts as lost |
+| The fragments of two equal packets were matched one by one, and combined into packets that never existed | 11109533 | The key of a fragment belongs to one packet, in both agents |
+| A later turn of a loop joined the first turn's leave. Hop limits were compared only if something else was ambiguous | 11068810 | The join compares them |
+| Equal packets of two traces came by two branches, and the hop behind both took the second for a loop. The Linux agent also kept keys for each next hop | 589 and 2085 of the situation | The owner includes the sender. The key includes the hop limit, so a loop needs no exception |
+| Behind a hop that had lost its records, an arrival 1.7 s late was joined to the leave of the hop before | 19600 | It must come within 20 ms, as far as the clocks can tell |
+| A packet left a receive queue just as an equal one was sent, or had entered it before | 25513, 23377 | An arrival that has waited is never prompt, and is of no leave after it had reached the hop |
+| The two copies of a duplicate took two leaves, although the second had arrivals of its own | 12038778 | If the nearest leaves are already a largest matching, it stands |
+| An equal unmarked packet from before the sender's interval gave an untrue `mark_lost` | 11084906, 96 | The interval starts with the visit, and covers the longest delay if the receiver's queue has overflowed |
+
+In the same 6,000 schedules of the situation, conclusive verdicts fell from 79.35% to 78.37%, and 4 failed. In 6,000 with `--compact-links --seed 11000001` they fell from 70.52% to 70.46%.
+The changes were not measured one by one.
+
+The first version gave the doubted packets the cause `hop_restarted`, and the proof then left them out of the sample, like packets that a restart had swallowed. That gave `no_loss` on the others in 2 of 48,869 schedules (12010413, 12047003).
+Such packets are now never replaced.
+
+Refusing all compact marks after a start was rejected, because it would need a minute. `datapath_uptime` cannot replace the new flag: every Linux agent reports one, so the first seconds of each would be in doubt.
+An agent without a record file therefore reports no predecessor, and only a trace that saw the earlier epoch knows of it.
+
+The checker rejected a true `delivered` whose record was that of an equal packet's duplicate. It now accepts that if both packets were delivered and the duplicated one was never dropped.
+
+Two exchanges of equal packets within one trace remain, as expected failures. Neither names a site that dropped no marked packet.
+
+- P is dropped at a hop, an equal Q is duplicated, and the link reorders them. Every hop logs the same as if P had been duplicated and one copy dropped, and the tenant gets both packets.
+  Leaving out every link with a duplicate and a late arrival would void whole streams of identical packets.
+- An equal packet passed the sender before that was armed, and waited in the receiver's queue. A record gives that wait only within a factor of 2.
+
+## A schedule that took 11 minutes
+
+The campaign from seed 11000001 seemed to hang. It was waiting for seed 11081391, which has false marks on every packet of a link, many traces of that flow, and a last hop that is paused for 70 s.
+Each batch retried the join of every earlier visit, and each summary put them all into a map. A real collector would have done the same.
+A visit without a possible leave is now retried only when the log has new leaves or epochs, which gave 35 s. Listing only the visits that equal a vanished mark gave 14 s.
+`BenchmarkBatchesOfFalseMarks` takes 21 ms for 10,000 batches.
 
 ## Packets that overtake a connection's first mark
 
@@ -101,7 +148,7 @@ The manual has these in shorter form.
 ### The compact mark (integration.md)
 
 - A packet that arrived with the compact mark leaves with it, and a probe never has it.
-- Within a minute, a switch marks equal packets for only one trace. Any other leaves unmarked, as `mark_missing`.
+- Within a minute, a switch marks equal packets with one hop limit for only one trace or previous hop, and equal fragments for only one packet. Any other leaves unmarked, as `mark_missing`.
 - The receiver holds the records of each such visit, for 5 minutes if no trace wants them. The collector then **claims** the flow from that sender (`Claim` in `agent.proto`).
   The agent copies the flow's earlier and later visits into the trace's log, under visit numbers, and says since when it has all.
 - The collector joins each visit to the leave with its fingerprint. A visit that joins none is of another trace or has a false mark, and is not stored.

@@ -17,6 +17,7 @@ var openBugs = map[string]string{
 	"records-incomplete-after-store-outage":    untrueReasonBug,
 	"compact-leaves-lost-with-their-collector": "late records behind a compact link cannot be joined if the collector and the sender have both lost the leaves",
 	"duplicate-passes-for-a-dropped-packet":    "a copy of a duplicated packet takes the place of an equal packet behind a compact link that reorders them",
+	"equal-packet-passed-an-unarmed-sender":    "a packet gets the outcome of an equal one of its trace, which passed the sender of a compact link before that was armed",
 	"corrupt-probe-is-withheld":                untrueReasonBug,
 	"untrue-sample-incomplete-92109922":        untrueReasonBug,
 	"untrue-sample-incomplete-92064923":        untrueReasonBug,

@@ -80,6 +80,11 @@ func matchInOrder(leaves, arrivals []timedRecord) (indexes []int, isCertain bool
 			choices = append(choices, leaveChoice{arrivalIndex: index, minIndex: nearest, maxIndex: nearest})
 		}
 	}
+	isForced := len(leaves) == 1 || (len(choices) == len(leaves) && len(choices) == len(arrivals))
+	// The first copies of a duplicated packet must not take the leaves that have arrivals of their own.
+	if countMatchedLeaves(indexes) == len(choices) {
+		return indexes, isCertain || isForced
+	}
 	// Arrivals with the same nearest leave displace each other. The best result lies between moving all of them back and all forward.
 	for index := range choices {
 		front, back := &choices[index], &choices[len(choices)-1-index]
@@ -99,7 +104,12 @@ func matchInOrder(leaves, arrivals []timedRecord) (indexes []int, isCertain bool
 		isCertain = isCertain && indexes[choice.arrivalIndex] == nextIndex
 		indexes[choice.arrivalIndex] = nextIndex
 	}
-	return indexes, isCertain || len(leaves) == 1 || (len(choices) == len(leaves) && len(choices) == len(arrivals))
+	return indexes, isCertain || isForced
+}
+
+// countMatchedLeaves returns the number of distinct leaves among indexes.
+func countMatchedLeaves(indexes []int) int {
+	return len(slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(indexes))), func(index int) bool { return index == noLeave }))
 }
 
 // leaveChoice is the leaves from minIndex to maxIndex, of which the arrival at arrivalIndex gets one.

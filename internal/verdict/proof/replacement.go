@@ -56,7 +56,8 @@ func (a *Analysis) isReplaceable(sample *Sample, group *Group, delivered packets
 	}
 	hop, hasRestarted := a.GetHop(group.Missing.SwitchID), group.Missing.HasCause(fact.Restarted)
 	switch {
-	case group.Missing.State != fact.Fails:
+	case group.Missing.State != fact.Fails, group.Missing.Premise == arrivalsAttributed.name:
+		// A restart may put the arrival of a packet in doubt that was marked long after it.
 		return false
 	case group.MayBeUnused:
 		// A sampler uses its IDs in order, so one below a logged ID was marked and went missing.
