@@ -12,6 +12,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
+	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -117,6 +118,14 @@ func (c *traceCheck) discardedVisitsEarly(hop *hopTruth) bool {
 	})
 }
 
+// hasRestartedRecently reports whether the agent of hop may have started within mark.CompactKeyLifetime before the submission, or later.
+func (c *traceCheck) hasRestartedRecently(hop *hopTruth) bool {
+	firstTime := c.submitTime.Add(-mark.CompactKeyLifetime)
+	return hop.findRestart(firstTime) <= c.getLatestEvidenceTime() || slices.ContainsFunc(c.index.ListSwitchFaults(hop.SwitchID), func(fault *history.NodeFault) bool {
+		return (fault.Effect == history.SwitchRestart || fault.Effect == history.AgentOutage) && fault.Overlaps(firstTime, c.readableTime)
+	})
+}
+
 // hadDelayedReport reports whether hop had issued a watermark for the driver that decided by closeTime, and handed it
 // or one of its records over only later. No fault of a collector or the store causes that.
 func (c *traceCheck) hadDelayedReport(hop *hopTruth, closeTime ledger.Time) bool {
@@ -165,6 +174,9 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 		return c.wasNotArmed(hop) || c.wasNotConfirmed(hop) || c.hasOriginWithoutSampler(hop, reply) ||
 			c.wasUnarmedForVanishedPacket(hop, uncertainty.GetAddressedSwitchId(), reply)
 	case pb.InconclusiveReason_hop_restarted:
+		if strings.Contains(uncertainty.GetDetail(), "with the compact mark may be of another trace") {
+			return c.hasRestartedRecently(hop)
+		}
 		return hop.findRestart(c.submitTime) <= c.getLatestEvidenceTime() || len(hop.epochs) > 1 ||
 			c.hasSwitchFault(hop.SwitchID, c.readableTime, history.SwitchRestart, history.AgentOutage)
 	case pb.InconclusiveReason_hop_unreachable:

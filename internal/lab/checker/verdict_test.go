@@ -282,6 +282,11 @@ func TestCheckJudgesReasons(t *testing.T) {
 			f.makeInconclusive(pb.InconclusiveReason_records_incomplete, "b")
 			f.addSecondDriver(handoverSecond+1, 0, 2)
 		}, ""},
+		{"restart before the trace", delivered, func(f *fixture) {
+			f.citeEarlierRestart()
+			f.Ledger.Switches = []*ledger.Switch{{SwitchID: "b", RestartTimes: []ledger.Time{at(submitSecond) - 1}}}
+		}, ""},
+		{"restart before the trace at a hop without one", delivered, (*fixture).citeEarlierRestart, "is untrue"},
 		{"restart of another hop", delivered, func(f *fixture) {
 			f.makeInconclusive(pb.InconclusiveReason_hop_restarted, "b")
 			f.Ledger.Switches = []*ledger.Switch{{SwitchID: "c", RestartTimes: []ledger.Time{at(3)}}}
@@ -320,4 +325,9 @@ func TestCheckJudgesReasons(t *testing.T) {
 			f.hops["a"].Events, f.hops["a"].Rules[1].EndTime = nil, at(verdictSecond)
 		}, "is untrue"},
 	}...))
+}
+
+func (f *fixture) citeEarlierRestart() {
+	f.makeInconclusive(pb.InconclusiveReason_hop_restarted, "b")
+	f.direction.Cause.Detail = "a late packet with the compact mark may be of another trace"
 }

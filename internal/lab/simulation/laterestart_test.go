@@ -20,3 +20,21 @@ func TestAgentThatRestartsAsTheTraceEndsIsNotCalledUnreachable(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartBeforeTheTraceIsTheReasonForDoubtfulArrivals(t *testing.T) {
+	for _, restart := range []string{"kind=restart_agent start=95s keeps_records", "kind=stop_switch start=20s end=95s"} {
+		result, _ := runScript(t, `settings seed=1 arm_ahead
+flow packets_per_second=20
+ stage switch_ids=a link=vxlan
+ stage switch_ids=b link=vxlan
+ stage switch_ids=r link=vxlan
+ stage switch_ids=c
+trace tag=1 submit_time=100s packet_cap=60 marks_per_second=10 window=1m deadline=5m hint_switch_ids=c
+trace tag=2 submit_time=5s packet_cap=10 marks_per_second=10 window=1m deadline=5m hint_switch_ids=c
+network-fault id=slow kind=delay switch_id=r on_link delay=300ms
+tracer-fault id=restart switches=a `+restart+"\n")
+		if cause := result.GetDirections()[0].GetCause(); cause.GetReason() != pb.InconclusiveReason_hop_restarted || cause.GetSwitchId() != "a" {
+			t.Errorf("%s: cause = %v, expected hop_restarted at a", restart, cause)
+		}
+	}
+}

@@ -66,6 +66,9 @@ func (w wording) describeReason(cause *pb.Uncertainty) string {
 	case pb.InconclusiveReason_hop_not_armed:
 		return hop + " was not confirmed armed"
 	case pb.InconclusiveReason_hop_restarted:
+		if cause.GetDetail() == proof.EarlierRestartDetail {
+			return hop + " restarted shortly before the trace"
+		}
 		return hop + " restarted or lost its trace rule" + cmp.Or(times, " during the trace")
 	case pb.InconclusiveReason_hop_stalled:
 		return hop + " stalled and processed no packets of the flow" + cmp.Or(times, " for a time")

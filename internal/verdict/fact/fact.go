@@ -70,6 +70,8 @@ const (
 	ProbesUnsupported
 	// CompactMarkUnread: the switch takes a packet with the compact mark for unmarked.
 	CompactMarkUnread
+	// RestartedEarlier: the switch's agent started shortly before the trace, and does not know the compact marks of its predecessor.
+	RestartedEarlier
 )
 
 // Fact is a statement about one switch for an interval.

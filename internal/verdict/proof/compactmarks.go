@@ -10,6 +10,9 @@ import (
 // UnreadCompactMarkDetail is the detail of packets that were sent with the compact mark to a switch which ignores it.
 const UnreadCompactMarkDetail = "its agent does not read the compact mark"
 
+// EarlierRestartDetail is the detail of packets whose arrivals a restart before the trace has put in doubt.
+const EarlierRestartDetail = "a late packet with the compact mark may be of another trace"
+
 const stalledArrivalDetail = "packets with the compact mark waited in it for so long that they may be of another trace"
 
 // A receiver logs a packet with the compact mark only if the trace's claim covers it.
@@ -34,7 +37,7 @@ var arrivalsAttributed = premise[packetQuestion]{"ArrivalsAttributed", pb.Inconc
 		return q.receiver.Fail(q.getLinkFact(fact.Stalled, q.receiver, q.receiver))
 	case check == pb.MarkCheck_arrival_after_restart:
 		restarted := q.findLastStartedHop()
-		return restarted.Fail(restarted.FindCause(fact.Always, fact.Restarted))
+		return restarted.Fail(cmp.Or(restarted.FindCause(fact.Always, fact.Restarted), q.getLinkFact(fact.RestartedEarlier, restarted, restarted)))
 	case check != pb.MarkCheck_sender_awaited && check != pb.MarkCheck_arrival_unattributed:
 		return fact.Result{}
 	case q.epoch.HasEnded():

@@ -50,6 +50,7 @@ var reasonsByCause = map[fact.Kind]pb.InconclusiveReason{
 	fact.MarkRemoved:       pb.InconclusiveReason_mark_lost,
 	fact.MarksStripped:     pb.InconclusiveReason_mark_lost,
 	fact.CompactMarkUnread: pb.InconclusiveReason_mark_lost,
+	fact.RestartedEarlier:  pb.InconclusiveReason_hop_restarted,
 	fact.SlowLink:          pb.InconclusiveReason_transit_bound_exceeded,
 	fact.CountedLoss:       pb.InconclusiveReason_unsampled_loss,
 	fact.PortMissing:       pb.InconclusiveReason_nic_not_found,

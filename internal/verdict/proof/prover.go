@@ -69,7 +69,7 @@ type linkFactKey struct {
 // senderDetails has the detail of each kind of fact that getLinkFact states about one switch.
 var senderDetails = map[fact.Kind]string{
 	fact.CopiesDiverged: DivergedCopiesDetail, fact.FloodUnreported: UnreportedFloodDetail, fact.ProbesUnsupported: UnsupportedProbesDetail,
-	fact.CompactMarkUnread: UnreadCompactMarkDetail, fact.Stalled: stalledArrivalDetail,
+	fact.CompactMarkUnread: UnreadCompactMarkDetail, fact.Stalled: stalledArrivalDetail, fact.RestartedEarlier: EarlierRestartDetail,
 }
 
 // getLinkFact returns one fact for all packets that lost their mark from sender to receiver. kind is fact.MarkRemoved or
