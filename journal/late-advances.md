@@ -67,3 +67,9 @@ traces that had queued until the power returned met a router before its rule was
 
 `restarts` and `reboots` had 98.5% and 97.9% in one run each. Of their 19 misses, 7 were healthy flows whose first or last hop forwarded nothing for 2 s around the start of the sample.
 The tenant lost packets then, so `no_loss` would be false, and nothing was changed.
+
+## The return of a zone, and late compact arrivals
+
+Since 93f592c6, a compact arrival that is not prompt is in doubt for 5 s per link after a restart. A zone's return restarts a third of all agents, and makes the stand-ins lag.
+At `--scale 0.1`, seed 12, with a lag of up to 1.4 s, that cost about 130 of 9,764 live traces. A shortened run beside other work lagged by 4.3 s, and only 71% were conclusive.
+A trace that began after the restart said `records_incomplete`, which was untrue in 20 verdicts; it now says `hop_restarted`. An agent that could prove how long its switch was off would need no such doubt.
