@@ -244,7 +244,8 @@ within 60 s of an equal one that it marked for another trace on that link. For `
 | After a restart of a Linux agent, no trace through that host ended for 30 s, and many reached their deadline. The fourth check had seen this. | The tc programs run before the tracepoints are attached. A compact mark of that time seemed to stay in a qdisc, and it names no trace, so every watermark waited for its slot. `--arm-ahead=false` had the same wait. | Fixed: such a visit is a gap at once. In one run each, the wait's p99 went from 39.5 to 20.0 s, and inconclusive verdicts without a cancellation from 35 of 201 to 15 of 246. The first run had busier cores. |
 | `no_loss` on one forward packet, of a cap of 60. | The forward sampler stopped during discovery, and the replies used the other IDs. A used cap counted as a complete sample in both directions. The stop was probably its lease, shortened by a request that the lab replayed from an older connection; the simulation did not reproduce that. | Fixed in the proof: a stopped forward sample needs a third of the cap. |
 | Two contested marks 5 s apart end marking as `path_unobservable`. | They count as a link that carries no mark. | Listed. In simulation it happens in 13 of 120 healthy traces at 10 marks a second. |
-| `sample_incomplete` without a fault, for a cap of about 20, or for a loss of 2% at the sample's end. | The sampler waits for grants, or the counts end with missing packets. The reasons are true. 240 simulated traces did not reproduce the first. | Listed. |
+| `sample_incomplete` without a fault, for a cap of about 20, or for a loss of 2% at the sample's end. | The sampler waits for grants, or the counts end with missing packets. The reasons are true. | Listed. In simulation, the first happens in 4 of 60 wildcards over two backends, and in none of 240 single connections. |
+| A healthy wildcard through a load balancer is `sample_incomplete`, for replies "from backends that had no marked request". | A link duplicated a fifth of the requests, so 130 replies came back for 108. | Listed. |
 | `lost_flows` had 6 of 10 lost marks. | A logged drop needs no record of the first hop, and a packet without one has no untranslated tuple. | As designed. The check counts only packets with that record. |
 
 Errors of the check itself: flows were named like VMs, which `tenant_views` took for a leak. `switch_health` had nothing to examine in two `compact` runs, whose one outage lasts 4 s; it is optional there and in `traffic`.
@@ -261,7 +262,11 @@ Errors of the check itself: flows were named like VMs, which `tenant_views` took
 | `traffic-ahead` | 992229692 | 1,426 | 2 `paths` |
 | `upgrade`, `tickets`, `health`, `rare-loss` | 1275630797, 1880539618, 74158559, 1737955827 | 3,089 | None |
 | `late-records`, `archive`, `overload` | 910889360, 1867341731, 1766011437 | 5,217 | None |
-| With both fixes: `real-hosts` | 164096098 | 246 | None |
+| With both fixes: `real-hosts`, `upgrade` | 164096098, 2126488147 | 1,208 | None |
+| `probes`, `switch-clocks`, `wrong-clock` | 1133198273, 1507284737, 1796156994 | 1,236 | None |
+| On 920ff669: `traffic-per-trace`, `processes`, `backlog`, `support` | 552725918, 1013502426, 1718676021, 1936115664 | 3,444 | 1 `conclusiveness` |
+| On fe082de6: `per-trace`, `compact-ahead`, `real-hosts` | 1075117396, 1715789114, 116586785 | 3,335 | 1 `conclusiveness` |
+| On 51c8354e: `bulk`, `compact-per-trace`, `zone-loss`, `support` | 926937453, 933201358, 1482366966, 2047058569 | 5,017 | 2 `conclusiveness`, 1 `early_ends` |
 
 ## Details at 0.4.0
 
