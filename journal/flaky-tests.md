@@ -81,3 +81,9 @@ while a process of one user ID was current, and busy loops of that user took 20 
 | `connectors/vxlan-matrix` | 19 of 20 cells were right. One mark of `http/none` was a gap. The shapers' cells had up to 71 gaps, and stayed right. | Probably a delayed acknowledgement. | None: its guests keep their defaults. |
 
 The other tests of `internal/datapath/linux` passed their one run. After the fixes, the first and the third passed 12 of 12 runs with the injected skip, and the second 8 of 8.
+
+## `vxlan-matrix`: losses that the shaper did not count
+
+In one run, `bulk/shaper` lost 94 packets that its fault did not explain, which is one write of iperf3. The cell added its qdisc while the traffic ran, and the kernel drops an interface's packets while it replaces
+the root qdisc. Without any agent, 89 replacements lost 304 of 20,000 datagrams, and 90 changes of parameters lost none. That shows the mechanism; the failed run kept no time of its loss.
+The cell now adds a shaper without effect before its traffic, and the fault changes the parameters.
