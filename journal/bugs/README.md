@@ -1,45 +1,50 @@
 # Index of bugs
 
-Each file describes its bug at the time it was written. The [known issues](../../docs/known-issues.md) are the bugs that are open now.
+Each file describes its bug at the time it was written, so a part that it calls open may have been fixed since. The [known issues](../../docs/known-issues.md) are the bugs that are open now.
 
-## Recorded as open
+## Background of the known issues
 
-- [agents-take-any-grant](agents-take-any-grant.md): A collector's key can mark any flow beyond any cap
+These share a test with a known issue. Most were fixed in part.
+
+- [agent-outage-voids-wildcard-trace](agent-outage-voids-wildcard-trace.md): A router without its agent voided every healthy trace of a wildcard
+- [bucket-404-duplicates-keys](bucket-404-duplicates-keys.md): An index without lost traces took their keys as new
+- [bucket-404-hides-traces](bucket-404-hides-traces.md): A plain 404 from a proxy emptied lists
+- [capture-on-bridge-blames-healthy-host](capture-on-bridge-blames-healthy-host.md): A capture on a bridge made a healthy host drop every packet
 - [changed-bucket-url-strands-segments](changed-bucket-url-strands-segments.md): Segments stayed in the old bucket after a change of the URL, and nothing showed it
-- [cookie-is-the-api-token](cookie-is-the-api-token.md): The page's cookie was the API token
-- [copied-authority-file-refuses-collectors](copied-authority-file-refuses-collectors.md): An agent of 0.2.0 refuses collectors after it gets a copy of a new authority's file
-- [empty-founder-ignores-collectors](empty-founder-ignores-collectors.md): A founder with an empty or old disk served while all added members were down
+- [cut-collector-accuses-switch-at-deadline](cut-collector-accuses-switch-at-deadline.md): A collector that is cut off accuses a switch at a short deadline
+- [down-bystander-erases-drop-reason](down-bystander-erases-drop-reason.md): A port that is down erases the reason of a drop at another port
 - [failed-restore-fills-disk](failed-restore-fills-disk.md): The segments of a failed restore left no space for the next
 - [flood-to-gateway-blames-gateway](flood-to-gateway-blames-gateway.md): A flood for a NIC that was down named the gateway
-- [foreign-rule-shown-after-own-vm-takes-its-host](foreign-rule-shown-after-own-vm-takes-its-host.md): A hidden rule became visible when the traced VM moved to its switch
-- [four-of-five-never-resume](four-of-five-never-resume.md): Four of five controllers did not resume after a power loss
-- [four-volume-snapshots](four-volume-snapshots.md): Four rolled-back controllers of five resumed without the fifth
-- [grown-cluster-split](grown-cluster-split.md): Empty disks formed a second cluster beside a grown one
-- [k25-reported-verdict-replaced](k25-reported-verdict-replaced.md): After a restore, a trace got a second verdict
+- [flood-to-gateway-clears-down-port](flood-to-gateway-clears-down-port.md): A flood for a NIC that was down gave `no_loss`
+- [flood-to-gateway-hides-denial](flood-to-gateway-hides-denial.md): A flood to the only gateway hides its denial
+- [fragmentation-offload-loss-cleared](fragmentation-offload-loss-cleared.md): The loss of datagrams with fragmentation offload was cleared
+- [healthy-migration-inconclusive](healthy-migration-inconclusive.md): A lossless migration voided the whole sample
+- [k28-never-loads](k28-never-loads.md): A controller never finished loading a nearly full store
 - [linux-single-query-reply-missed](linux-single-query-reply-missed.md): A Linux agent misses the reply to a single query
-- [list-order-with-slow-disk](list-order-with-slow-disk.md): Lists were out of order by more than a second
 - [majority-of-wrong-clocks-moves-deadlines](majority-of-wrong-clocks-moves-deadlines.md): Wrong wall clocks on most controllers move deadlines
-- [old-founder-disk-ignores-caller](old-founder-disk-ignores-caller.md): A disk from before the growth started alone after its controller had seen a newer log
-- [own-rule-hidden-beside-equal-address](own-rule-hidden-beside-equal-address.md): A neighbour with the same private address hid a tenant's own rule
+- [mark-drops-slow-flow-after-mtu-falls](mark-drops-slow-flow-after-mtu-falls.md): After the underlay's MTU fell, marks dropped a slow flow's full-size packets
+- [mark-misses-flow-cache](mark-misses-flow-cache.md): A mark made a packet miss the flow cache of Open vSwitch
+- [mtu-falls-during-trace-blames-link](mtu-falls-during-trace-blames-link.md): A link was named for packets that their marks took above a fallen MTU
+- [ovn-denial-without-drop-event](ovn-denial-without-drop-event.md): On OVN, an ACL that rejects or logs was never named
+- [ovn-early-replies-not-marked](ovn-early-replies-not-marked.md): The denial of an idle flow's first replies could give `no_loss`
+- [ovn-log-meter-blamed-as-rate-limit](ovn-log-meter-blamed-as-rate-limit.md): The meter of an ACL's log is named as a rate limit
+- [ovs-mtu-outlives-its-agent](ovs-mtu-outlives-its-agent.md): Open vSwitch kept a measured MTU for as long as its agent was stopped
+- [program-or-action-reads-mark-bits](program-or-action-reads-mark-bits.md): An eBPF program or an action of Open vSwitch changed a marked packet's fate
 - [refused-verdict-replaced](refused-verdict-replaced.md): One refusal replaced a proven verdict by an inconclusive one
 - [released-backup-restarts-retention](released-backup-restarts-retention.md): Traces from a backup of 0.2.0 are kept for a whole further retention
 - [removed-controller-stops-restored-cluster](removed-controller-stops-restored-cluster.md): A removed controller stopped a restored cluster
-- [removed-founder-forms-empty-cluster](removed-founder-forms-empty-cluster.md): A removed founder with an empty disk formed a second cluster
-- [renewal-adopts-removed-enrolment-authority](renewal-adopts-removed-enrolment-authority.md): Renewing an old controller's directory trusted a removed enrolment authority again
-- [restore-revives-replaced-key](restore-revives-replaced-key.md): After a restore, a replaced key renewed
+- [reordered-fragments-give-no-loss](reordered-fragments-give-no-loss.md): A flow whose later fragments were all denied got `no_loss`
 - [retention-ignores-outages](retention-ignores-outages.md): Traces did not age while no controller ran
 - [retention-refuses-without-a-fault](retention-refuses-without-a-fault.md): `hoptrace-lab run retention` can exit 1 on three cores
-- [rollback-reuses-trace-ids](rollback-reuses-trace-ids.md): After a rollback of the store, a new trace got the ID of a lost one
-- [rule-on-mark-bits-drops-traced-packets](rule-on-mark-bits-drops-traced-packets.md): A firewall rule on the agent's bits of `skb->mark` dropped marked packets
-- [second-cluster-keeps-collectors](second-cluster-keeps-collectors.md): A second cluster that refused API requests still served collectors
-- [short-flow-dead-link-beside-standby](short-flow-dead-link-beside-standby.md): A dead link was not named for a short flow beside a standby
+- [second-rerun-of-wildcard-keeps-nic](second-rerun-of-wildcard-keeps-nic.md): The second rerun of a wildcard keeps its NIC for another flow
 - [single-query-through-load-balancer](single-query-through-load-balancer.md): The denied reply to a single query through a load balancer is not named
-- [stale-address-probe-blames-bystander](stale-address-probe-blames-bystander.md): Probes named the host of a VM that no longer has the source address
+- [slow-backends-inconclusive](slow-backends-inconclusive.md): A healthy flow over 20 backends that arm slowly was often inconclusive
+- [small-cap-wildcard-inconclusive](small-cap-wildcard-inconclusive.md): A healthy wildcard is often inconclusive with a cap of 20
 - [trace-outlives-transfer-of-unlisted-receiver](trace-outlives-transfer-of-unlisted-receiver.md): A trace went on after its receiver changed tenant
 
 ## The others
 
-- [agent-outage-voids-wildcard-trace](agent-outage-voids-wildcard-trace.md): A router without its agent voided every healthy trace of a wildcard
+- [agents-take-any-grant](agents-take-any-grant.md): A collector's key can mark any flow beyond any cap
 - [any-source-hides-denied-download](any-source-hides-denied-download.md): A wildcard got `no_loss` while a stream with other addresses was denied
 - [any-source-marks-other-tenants-replies](any-source-marks-other-tenants-replies.md): With `*` as the source, a trace behind a NAT marked other tenants' replies
 - [archiver-spreads-damage](archiver-spreads-damage.md): One flipped bit on the archiver changed a trace on all controllers
@@ -62,15 +67,12 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [brief-delay-hides-later-stripping](brief-delay-hides-later-stripping.md): One delayed mark turned `mark_lost` into `mark_unverified`
 - [brief-takeover-gives-unsampled-loss](brief-takeover-gives-unsampled-loss.md): A brief takeover gave `unsampled_loss` on the link to the old router
 - [briefly-slow-stripping-link-named](briefly-slow-stripping-link-named.md): A lossless link that strips marks and is briefly slow was named
-- [bucket-404-duplicates-keys](bucket-404-duplicates-keys.md): An index without lost traces took their keys as new
-- [bucket-404-hides-traces](bucket-404-hides-traces.md): A plain 404 from a proxy emptied lists
 - [bucket-loss-unnoticed](bucket-loss-unnoticed.md): Objects that a bucket had lost were noticed only by a read
 - [bucket-segment-stays-lost](bucket-segment-stays-lost.md): A segment that was copied back stayed lost
 - [bucket-server-loses-its-port](bucket-server-loses-its-port.md): The S3 server of a test once did not start
 - [busy-gateway-undersampled](busy-gateway-undersampled.md): `no_loss` although the busiest gateway denied 4.5% of its packets
 - [cancellation-accuses-reachable-switch](cancellation-accuses-reachable-switch.md): A cancellation accused a switch that another driver reached
 - [cancellation-during-owner-lookup](cancellation-during-owner-lookup.md): A cancelled trace blamed the inventory for a packet that had just been delivered
-- [capture-on-bridge-blames-healthy-host](capture-on-bridge-blames-healthy-host.md): A capture on a bridge made a healthy host drop every packet
 - [chained-restores-miss-segments](chained-restores-miss-segments.md): A restore ignored the segments of a cluster that was restored twice
 - [checker-misses-short-pauses](checker-misses-short-pauses.md): The checker called a true `sample_incomplete` untrue
 - [checkpoint-rejections-unbounded](checkpoint-rejections-unbounded.md): A checkpoint could outgrow etcd's request limit
@@ -87,13 +89,14 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [concurrent-imports-skip-removal-check](concurrent-imports-skip-removal-check.md): Concurrent imports skipped the removal check
 - [concurrent-revocations-lost](concurrent-revocations-lost.md): Concurrent `certs revoke` commands lost confirmed revocations
 - [congested-link-fails-mtu-check](congested-link-fails-mtu-check.md): A full queue passed for a lower MTU
+- [cookie-is-the-api-token](cookie-is-the-api-token.md): The page's cookie was the API token
+- [copied-authority-file-refuses-collectors](copied-authority-file-refuses-collectors.md): An agent of 0.2.0 refuses collectors after it gets a copy of a new authority's file
 - [copy-at-other-switch-decides-fate](copy-at-other-switch-decides-fate.md): A copy at another switch was taken for the packet
 - [corruption-at-runtime-no-alert](corruption-at-runtime-no-alert.md): A corruption under a running controller raised no alert
 - [counted-loss-dated-at-next-mark](counted-loss-dated-at-next-mark.md): `unsampled_loss` gave a time at which nothing was lost
 - [counts-do-not-sum-after-reboot](counts-do-not-sum-after-reboot.md): Unused IDs were counted as discovery packets
 - [crash-at-first-start](crash-at-first-start.md): One crash during the first start left a cluster that never formed
 - [csv-padded-comment-refused](csv-padded-comment-refused.md): A CSV comment was refused once a spreadsheet had saved it
-- [cut-collector-accuses-switch-at-deadline](cut-collector-accuses-switch-at-deadline.md): A collector that is cut off accuses a switch at a short deadline
 - [cut-collector-lists-healthy-switches](cut-collector-lists-healthy-switches.md): Healthy switches were listed as unreachable for 2 s
 - [damaged-archiver-stalls-archive](damaged-archiver-stalls-archive.md): One damaged log entry stopped the whole cluster's archive
 - [damaged-manifest-deletes-segment](damaged-manifest-deletes-segment.md): One flipped bit in a manifest deleted every copy of a segment
@@ -112,7 +115,6 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [discovery-restarts-idle-window](discovery-restarts-idle-window.md): With per-trace arming, the time before the first packet was added to the window
 - [discovery-takes-slow-sample](discovery-takes-slow-sample.md): Discovery took nearly all marks of a slow wildcard
 - [down-bridge-port-delivered-elsewhere](down-bridge-port-delivered-elsewhere.md): A bridge port that was down gave `delivered_elsewhere`
-- [down-bystander-erases-drop-reason](down-bystander-erases-drop-reason.md): A port that is down erases the reason of a drop at another port
 - [down-port-makes-marks-dump-fdb](down-port-makes-marks-dump-fdb.md): Each mark reads a bridge's whole forwarding database
 - [down-switch-ends-healthy-trace](down-switch-ends-healthy-trace.md): A switch without its management network ended a healthy trace
 - [drained-host-restart-voids-trace](drained-host-restart-voids-trace.md): Restarting a host after the VM had left it voided a healthy trace
@@ -129,6 +131,7 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [early-reboot-voids-default-trace](early-reboot-voids-default-trace.md): A reboot a third of the way into a trace gave `hop_restarted`
 - [empty-cluster-overwrites-backup](empty-cluster-overwrites-backup.md): The backup of a newly empty cluster replaced the only good one
 - [empty-disk-ready-during-silent-upload](empty-disk-ready-during-silent-upload.md): A controller with an empty disk became ready while the only copies were still being uploaded
+- [empty-founder-ignores-collectors](empty-founder-ignores-collectors.md): A founder with an empty or old disk served while all added members were down
 - [emulated-kernel-panics-in-reproducers](emulated-kernel-panics-in-reproducers.md): The emulated machine of a reproducer stopped now and then
 - [ended-wildcard-counts-earlier-pause](ended-wildcard-counts-earlier-pause.md): A pause of discovery counted as a pause of the sample
 - [enrolled-switch-ignores-revocations](enrolled-switch-ignores-revocations.md): An enrolled switch accepted a revoked collector
@@ -149,8 +152,6 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [firewall-connection-log-reversed](firewall-connection-log-reversed.md): A firewall's log of an outbound connection was read in reverse
 - [first-reply-never-sampled](first-reply-never-sampled.md): `no_loss` although the first reply was dropped after the trace was armed
 - [flood-after-deleted-next-hop-gives-no-loss](flood-after-deleted-next-hop-gives-no-loss.md): A flood for a deleted port gives `no_loss`
-- [flood-to-gateway-clears-down-port](flood-to-gateway-clears-down-port.md): A flood for a NIC that was down gave `no_loss`
-- [flood-to-gateway-hides-denial](flood-to-gateway-hides-denial.md): A flood to the only gateway hides its denial
 - [flood-to-one-switch-names-it](flood-to-one-switch-names-it.md): A flood to exactly one other switch named that switch
 - [flooded-copy-clears-lost-flow](flooded-copy-clears-lost-flow.md): A flooded or mirrored copy made a lost flow `no_loss`
 - [flooded-copy-names-bystanders-rule](flooded-copy-names-bystanders-rule.md): The rule that dropped a flooded copy was named as the cause
@@ -169,13 +170,15 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [flow-word-refused-as-port](flow-word-refused-as-port.md): "Protocol: TCP, Source: A" was refused, because "source" was taken for a port
 - [foreign-reply-id-granted-again](foreign-reply-id-granted-again.md): The ID of another flow's reply was granted again, and the cap was exceeded
 - [foreign-rule-returns-after-migration](foreign-rule-returns-after-migration.md): A hidden rule became visible when its backend left the switch
-- [fragmentation-offload-loss-cleared](fragmentation-offload-loss-cleared.md): The loss of datagrams with fragmentation offload was cleared
+- [foreign-rule-shown-after-own-vm-takes-its-host](foreign-rule-shown-after-own-vm-takes-its-host.md): A hidden rule became visible when the traced VM moved to its switch
+- [four-of-five-never-resume](four-of-five-never-resume.md): Four of five controllers did not resume after a power loss
+- [four-volume-snapshots](four-volume-snapshots.md): Four rolled-back controllers of five resumed without the fifth
 - [full-uplink-test-loses-its-neighbor](full-uplink-test-loses-its-neighbor.md): The test of a full uplink failed on a busy machine
+- [grown-cluster-split](grown-cluster-split.md): Empty disks formed a second cluster beside a grown one
 - [guard-ignores-own-progress](guard-ignores-own-progress.md): The disk guard ignored its own record of the others' logs
 - [headline-omits-unsampled-replies](headline-omits-unsampled-replies.md): `no_loss` with a cap of 1 did not say that the replies were not sampled
 - [headline-reverses-link](headline-reverses-link.md): The headline reversed a link
 - [healed-partition-keeps-cluster-down](healed-partition-keeps-cluster-down.md): The cluster stayed down after a partition had healed
-- [healthy-migration-inconclusive](healthy-migration-inconclusive.md): A lossless migration voided the whole sample
 - [healthy-switch-declared-down](healthy-switch-declared-down.md): One collector's partition made healthy switches count as down
 - [healthy-tcp-inconclusive-at-stacked-port](healthy-tcp-inconclusive-at-stacked-port.md): A healthy TCP connection through a bridge port was `sample_incomplete`
 - [hung-bucket-no-alert](hung-bucket-no-alert.md): A hung bucket raised no alert with five controllers
@@ -206,8 +209,8 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [k20-records-never-attached](k20-records-never-attached.md): The records of a reachable router were never stored
 - [k21-records-expire-without-verdict](k21-records-expire-without-verdict.md): Agents discarded the records of a trace that had no verdict
 - [k22-verdict-without-evidence](k22-verdict-without-evidence.md): A verdict was stored without its evidence
+- [k25-reported-verdict-replaced](k25-reported-verdict-replaced.md): After a restore, a trace got a second verdict
 - [k26-clock-ahead-expires-traces](k26-clock-ahead-expires-traces.md): One clock that was ahead expired traces early
-- [k28-never-loads](k28-never-loads.md): A controller never finished loading a nearly full store
 - [k29-damaged-entry-stops-only-controller](k29-damaged-entry-stops-only-controller.md): One flipped bit made a cluster of one need a restore
 - [k31-short-history-panic](k31-short-history-panic.md): A controller panicked if it stalled during its start
 - [k34-rule-installed-after-trace](k34-rule-installed-after-trace.md): A rule was installed long after its trace had finished
@@ -240,6 +243,7 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [linux-scenario-traces-before-its-fault](linux-scenario-traces-before-its-fault.md): `TestLinuxScenario` traced a flow before its fault existed
 - [linux-single-query-after-earlier-packets](linux-single-query-after-earlier-packets.md): A Linux agent missed the denied reply to a single query after earlier packets of the server
 - [linux-skips-packets-after-flow-slows](linux-skips-packets-after-flow-slows.md): A Linux first hop marked nothing after a flow slowed down
+- [list-order-with-slow-disk](list-order-with-slow-disk.md): Lists were out of order by more than a second
 - [list-times-truncated](list-times-truncated.md): `since` and `until` were compared in microseconds
 - [localized-error-value-skips-row](localized-error-value-skips-row.md): A row that started with a localized `#N/A` was skipped silently
 - [long-list-fails-on-distant-bucket](long-list-fails-on-distant-bucket.md): A long list never succeeded with a bucket that answers in 100 ms
@@ -252,18 +256,15 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [macvtap-port-no-traffic](macvtap-port-no-traffic.md): A live flow on macvtap was `no_traffic`
 - [mark-changes-ecmp-uplink](mark-changes-ecmp-uplink.md): A mark moved a packet to another uplink
 - [mark-dated-after-first-hop-stall](mark-dated-after-first-hop-stall.md): `no_loss` dated its only mark at the end of a stall
-- [mark-drops-slow-flow-after-mtu-falls](mark-drops-slow-flow-after-mtu-falls.md): After the underlay's MTU fell, marks dropped a slow flow's full-size packets
 - [mark-drops-slow-flow-without-echo](mark-drops-slow-flow-without-echo.md): Without echo replies, marks dropped a slow flow's full-size packets
 - [mark-exceeds-path-mtu](mark-exceeds-path-mtu.md): A mark took full-size packets above the underlay's MTU
 - [mark-lost-headline-omits-counted-loss](mark-lost-headline-omits-counted-loss.md): The headline omitted a counted loss
-- [mark-misses-flow-cache](mark-misses-flow-cache.md): A mark made a packet miss the flow cache of Open vSwitch
 - [mark-set-rule-suspends-host](mark-set-rule-suspends-host.md): A set or a range of unrelated marks stopped tracing on its host
 - [migration-back-not-followed](migration-back-not-followed.md): A trace did not follow a VM back to an earlier host
 - [migration-not-followed-behind-nat](migration-not-followed-behind-nat.md): A wildcard trace behind a NAT did not follow a migration
 - [mirror-clears-denied-outbound-flow](mirror-clears-denied-outbound-flow.md): A mirrored copy made a denied outbound flow `no_loss`
 - [mixed-gateway-shows-foreign-backend](mixed-gateway-shows-foreign-backend.md): A gateway with two exits revealed another tenant's backend
 - [move-to-bucket-loses-repairable-segment](move-to-bucket-loses-repairable-segment.md): A move into a bucket lost a segment whose blocks all had a copy
-- [mtu-falls-during-trace-blames-link](mtu-falls-during-trace-blames-link.md): A link was named for packets that their marks took above a fallen MTU
 - [new-authority-drops-enrolment](new-authority-drops-enrolment.md): Replacing the authority cut off every enrolled switch
 - [new-authority-locks-out-of-etcd](new-authority-locks-out-of-etcd.md): The steps that replace the authority omitted an external etcd
 - [new-authority-undoes-revocations](new-authority-undoes-revocations.md): Replacing the authority made revoked keys valid again
@@ -290,6 +291,7 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [offloaded-loss-has-no-location](offloaded-loss-has-no-location.md): The loss of offloaded buffers had no location
 - [oidc-keys-over-plain-http](oidc-keys-over-plain-http.md): OIDC signing keys were accepted over plain HTTP after a redirect
 - [old-cluster-deletes-restored-archive](old-cluster-deletes-restored-archive.md): A lost cluster that started again deleted the archive of the cluster restored from it
+- [old-founder-disk-ignores-caller](old-founder-disk-ignores-caller.md): A disk from before the growth started alone after its controller had seen a newer log
 - [omitted-count-includes-other-tenants](omitted-count-includes-other-tenants.md): `omitted_trace_count` counted other tenants' traces
 - [one-way-cut-to-primary-stops-verdicts](one-way-cut-to-primary-stops-verdicts.md): A collector that one controller could not hear gave no verdicts
 - [other-tenants-rule-still-shown](other-tenants-rule-still-shown.md): A limited token read another tenant's rule, with a prefix or after a migration
@@ -299,14 +301,11 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [oversized-token-not-audited](oversized-token-not-audited.md): A sign-in with an oversized token was not audited
 - [ovn-and-nftables-reasons-missing](ovn-and-nftables-reasons-missing.md): Drops at the right hop had no reason
 - [ovn-connection-state-names-wrong-acl](ovn-connection-state-names-wrong-acl.md): On OVN, a denial named an ACL that the packet had passed
-- [ovn-denial-without-drop-event](ovn-denial-without-drop-event.md): On OVN, an ACL that rejects or logs was never named
 - [ovn-disabled-port-called-spoofing](ovn-disabled-port-called-spoofing.md): On OVN, a disabled port was reported as a spoofed address
 - [ovn-dynamic-addresses](ovn-dynamic-addresses.md): `import-ovn` skipped ports with dynamic addresses
-- [ovn-early-replies-not-marked](ovn-early-replies-not-marked.md): The denial of an idle flow's first replies could give `no_loss`
 - [ovn-follow-no-failover](ovn-follow-no-failover.md): `import-ovn --follow` stopped when its controller was lost
 - [ovn-follow-update-limit](ovn-follow-update-limit.md): `import-ovn --follow` failed on a change of 101 to 1,000 entries
 - [ovn-localnet-denial-names-no-acl](ovn-localnet-denial-names-no-acl.md): On OVN, a denial toward a provider network had no ACL, or a bystander's
-- [ovn-log-meter-blamed-as-rate-limit](ovn-log-meter-blamed-as-rate-limit.md): The meter of an ACL's log is named as a rate limit
 - [ovn-names-other-tenants-acl](ovn-names-other-tenants-acl.md): A denial on OVN named another tenant's ACL
 - [ovn-nat-names-wrong-rule](ovn-nat-names-wrong-rule.md): On OVN, a translated packet was blamed on a rule that let it pass
 - [ovn-paused-first-server](ovn-paused-first-server.md): `import-ovn` never tried the second server while the first hung
@@ -325,12 +324,12 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [ovs-failed-ports-stop-agent](ovs-failed-ports-stop-agent.md): Two failed AF_XDP or DPDK ports stopped the Open vSwitch agent
 - [ovs-failed-send-logged-as-delivery](ovs-failed-send-logged-as-delivery.md): The Open vSwitch agent logged failed sends as deliveries
 - [ovs-flow-sets-and-compares-mark](ovs-flow-sets-and-compares-mark.md): A flow that sets and then compares pkt_mark drops marked packets
-- [ovs-mtu-outlives-its-agent](ovs-mtu-outlives-its-agent.md): Open vSwitch kept a measured MTU for as long as its agent was stopped
 - [ovs-omitted-underlay-interface](ovs-omitted-underlay-interface.md): The Open vSwitch agent did not see an omitted underlay interface
 - [ovs-paused-agent-invents-delay](ovs-paused-agent-invents-delay.md): A paused Open vSwitch agent showed as delay in the switch
 - [ovs-size-check-needs-a-recirculation](ovs-size-check-needs-a-recirculation.md): Open vSwitch drops marked packets in a pipeline that uses all recirculations
 - [own-removal-reported-as-failed](own-removal-reported-as-failed.md): A controller that removed itself reported a failure
 - [own-rule-hidden-at-second-holder-of-public-address](own-rule-hidden-at-second-holder-of-public-address.md): A rule was hidden at a second own NIC with the traced public address
+- [own-rule-hidden-beside-equal-address](own-rule-hidden-beside-equal-address.md): A neighbour with the same private address hid a tenant's own rule
 - [paced-wildcard-misses-denial](paced-wildcard-misses-denial.md): A wildcard that marked below its rate limit missed a denial
 - [page-cancellation-lost](page-cancellation-lost.md): A sign-in or a cancellation was dropped without a notice
 - [page-dates-moved](page-dates-moved.md): A search moved a date to the past without saying so
@@ -371,7 +370,6 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [probes-miss-queue-overflowed-by-bursts](probes-miss-queue-overflowed-by-bursts.md): Probes no longer named a queue that another flow's bursts overflowed
 - [probes-name-busy-queue-of-idle-flow](probes-name-busy-queue-of-idle-flow.md): Probes named a busy queue that lost no tenant packet
 - [probes-overflow-queue-and-name-hop](probes-overflow-queue-and-name-hop.md): `--probe` overflowed a queue by itself, and named the hop
-- [program-or-action-reads-mark-bits](program-or-action-reads-mark-bits.md): An eBPF program or an action of Open vSwitch changed a marked packet's fate
 - [queued-copy-loses-its-slot](queued-copy-loses-its-slot.md): A marked packet in a qdisc lost its slot
 - [quorum-test-hangs-in-its-cleanup](quorum-test-hangs-in-its-cleanup.md): A test without a quorum hung in its cleanup
 - [rare-false-all-clears-in-the-simulation](rare-false-all-clears-in-the-simulation.md): Four false all-clears on samples of one to twenty packets
@@ -397,7 +395,8 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [removed-client-hides-own-rule](removed-client-hides-own-rule.md): Removing the client hides the server's own rule
 - [removed-controller-panics](removed-controller-panics.md): A running controller panicked when it was removed
 - [removed-controllers-refuse-traces](removed-controllers-refuse-traces.md): Reports of removed controllers counted as live after a restart
-- [reordered-fragments-give-no-loss](reordered-fragments-give-no-loss.md): A flow whose later fragments were all denied got `no_loss`
+- [removed-founder-forms-empty-cluster](removed-founder-forms-empty-cluster.md): A removed founder with an empty disk formed a second cluster
+- [renewal-adopts-removed-enrolment-authority](renewal-adopts-removed-enrolment-authority.md): Renewing an old controller's directory trusted a removed enrolment authority again
 - [repeated-restore-overruns-quota](repeated-restore-overruns-quota.md): A repeated restore overran the quota, and hung
 - [replaced-disk-never-joins](replaced-disk-never-joins.md): A replaced disk never joined once the original peers were gone
 - [replaced-packet-outside-the-counts](replaced-packet-outside-the-counts.md): A lost packet left the sample although no count covered it
@@ -424,6 +423,7 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [restore-deletes-served-segments](restore-deletes-served-segments.md): A restore deleted the segments of one that had finished
 - [restore-ignores-added-controllers](restore-ignores-added-controllers.md): A restore ignored the segments of controllers that were not members yet
 - [restore-replaces-verdict](restore-replaces-verdict.md): A restore replaced the verdicts of its backup
+- [restore-revives-replaced-key](restore-revives-replaced-key.md): After a restore, a replaced key renewed
 - [restore-skips-unreadable-survivors](restore-skips-unreadable-survivors.md): A restore behind a plain 404 skipped surviving segments
 - [restored-summary-repeats-reason](restored-summary-repeats-reason.md): The summary of a restored trace gave its reason twice
 - [resumed-controller-claims-copies](resumed-controller-claims-copies.md): A resumed controller claimed to have the archive
@@ -435,9 +435,11 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [reused-slot-blames-healthy-flow](reused-slot-blames-healthy-flow.md): A reused slot gave one flow's drops to another
 - [revoked-admin-finishes-import](revoked-admin-finishes-import.md): A revoked admin token replaced the inventory through an open stream
 - [rollback-of-all-disks-reuses-ids](rollback-of-all-disks-reuses-ids.md): After a rollback of all disks, a new trace got the ID of a lost one
+- [rollback-reuses-trace-ids](rollback-reuses-trace-ids.md): After a rollback of the store, a new trace got the ID of a lost one
 - [rolling-move-to-bucket](rolling-move-to-bucket.md): Controllers without the bucket took its segments for lost
+- [rule-on-mark-bits-drops-traced-packets](rule-on-mark-bits-drops-traced-packets.md): A firewall rule on the agent's bits of `skb->mark` dropped marked packets
+- [second-cluster-keeps-collectors](second-cluster-keeps-collectors.md): A second cluster that refused API requests still served collectors
 - [second-driver-discards-proven-loss](second-driver-discards-proven-loss.md): A second driver stored a verdict without the loss that the owner had proven
-- [second-rerun-of-wildcard-keeps-nic](second-rerun-of-wildcard-keeps-nic.md): The second rerun of a wildcard keeps its NIC for another flow
 - [second-restart-crash-loop](second-restart-crash-loop.md): Two ordinary restarts left a controller that exited at every start
 - [second-restore-drops-recovered](second-restore-drops-recovered.md): A second restore dropped what the first had recovered
 - [second-source-nic-not-followed](second-source-nic-not-followed.md): The second of two source NICs with one address was not followed
@@ -446,12 +448,12 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [shaper-loss-voids-counts-and-clears](shaper-loss-voids-counts-and-clears.md): A shaper's loss of offloaded buffers was cleared
 - [shared-nat-counts-other-vms-packets](shared-nat-counts-other-vms-packets.md): A wildcard counted other VMs behind its NAT address
 - [shared-source-address-truncated](shared-source-address-truncated.md): An inbound trace watched only 8 of the NICs with its source address
+- [short-flow-dead-link-beside-standby](short-flow-dead-link-beside-standby.md): A dead link was not named for a short flow beside a standby
 - [shortened-retention-late](shortened-retention-late.md): After the retention was shortened, old traces outlived it
 - [silent-standby-invents-loss-at-next-hop](silent-standby-invents-loss-at-next-hop.md): A wildcard's counts missed packets at a healthy router behind a silent standby
 - [slightly-lossy-link-not-named](slightly-lossy-link-not-named.md): A link that loses 2% of a flow with 50 connections is often not named
 - [slow-arming-leaves-one-reply-mark](slow-arming-leaves-one-reply-mark.md): `no_loss` rested on one marked reply while a rule denied a fifth of them
 - [slow-arming-voids-healthy-replies](slow-arming-voids-healthy-replies.md): Slow arming made the replies of healthy, running flows inconclusive
-- [slow-backends-inconclusive](slow-backends-inconclusive.md): A healthy flow over 20 backends that arm slowly was often inconclusive
 - [slow-link-pauses-large-sample](slow-link-pauses-large-sample.md): A healthy flow over a slow link was sometimes inconclusive
 - [slow-member-answers-no-read](slow-member-answers-no-read.md): A controller behind a slow link often answered no read
 - [slow-packets-behind-lost-ones](slow-packets-behind-lost-ones.md): Packets that were under way for 3 s were named as lost behind earlier losses
@@ -459,11 +461,11 @@ Each file describes its bug at the time it was written. The [known issues](../..
 - [slow-store-test-lowers-limit](slow-store-test-lowers-limit.md): `TestSubmissionsAreRefusedWhileTheStoreIsSlow` failed on busy cores
 - [slow-trace-suspends-other-traces](slow-trace-suspends-other-traces.md): A slow trace suspended the other traces of its flow
 - [small-cap-lossy-link-not-named](small-cap-lossy-link-not-named.md): With a cap of 40, a link that loses a third of the packets is not named
-- [small-cap-wildcard-inconclusive](small-cap-wildcard-inconclusive.md): A healthy wildcard is often inconclusive with a cap of 20
 - [small-client-faults](small-client-faults.md): Four faults of `verify`, `batch`, incidents and the page
 - [space-alarm-hides-collectors](space-alarm-hides-collectors.md): Under etcd's quota alarm, the status said that no collector runs
 - [split-omits-traces-from-backup](split-omits-traces-from-backup.md): A backup omitted unexpired traces of a segment that was split
 - [stacked-port-queue-loss-cleared](stacked-port-queue-loss-cleared.md): A queue below a VLAN port dropped packets that counted as delivered
+- [stale-address-probe-blames-bystander](stale-address-probe-blames-bystander.md): Probes named the host of a VM that no longer has the source address
 - [stale-port-hides-migrated-vm](stale-port-hides-migrated-vm.md): A denied flow got `no_loss` after its VM had left a stale port behind
 - [stalled-bucket-read-stops-cluster](stalled-bucket-read-stops-cluster.md): A stalled response of the bucket stopped every index
 - [stalled-port-beside-busy-one](stalled-port-beside-busy-one.md): A stalled port was not detected while another traced flow had packets
