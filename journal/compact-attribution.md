@@ -99,6 +99,19 @@ Two exchanges of equal packets within one trace remain, as expected failures. Ne
   Leaving out every link with a duplicate and a late arrival would void whole streams of identical packets.
 - An equal packet passed the sender before that was armed, and waited in the receiver's queue. A record gives that wait only within a factor of 2.
 
+The doubt after a restart costs more when a whole zone returns: in `zone-loss` at scale 0.1, 131 of 9,700 traces missed an answer for it. They had begun 5 to 12 s after the restart.
+The agents of the lab keep their record files through a loss of power. A real reboot clears the file, and so the flag.
+
+## Fresh campaigns at 41257675
+
+| command of `hoptrace-lab simulate` | schedules | conclusive | failures |
+|---|---|---|---|
+| `--compact-links --seed 13000001`, in two runs | 150,000 | 70.54% | 6 untrue `records_incomplete` (13012723, 13020207, 13060362, 13074554, 13078491, 13142643), 2 stored records that were never generated (13147778), an omitted packet (13072181) |
+| `--seed 14000001` | 119,571 | 87.65% | An omitted packet (14053831) |
+
+None has a wrong site or a false all-clear. Each omitted packet is the first reply before a reroute. It was delivered, and the replies' `no_loss` does not list it. The cause is not known.
+All shrunk schedules of the first row but 13074554 also fail without these changes. That of 13012723 has no compact link.
+
 ## A schedule that took 11 minutes
 
 The campaign from seed 11000001 seemed to hang. It was waiting for seed 11081391, which has false marks on every packet of a link, many traces of that flow, and a last hop that is paused for 70 s.
