@@ -73,3 +73,4 @@ The tenant lost packets then, so `no_loss` would be false, and nothing was chang
 Since 93f592c6, a compact arrival that is not prompt is in doubt for 5 s per link after a restart. A zone's return restarts a third of all agents, and makes the stand-ins lag.
 At `--scale 0.1`, seed 12, with a lag of up to 1.4 s, that cost about 130 of 9,764 live traces. A shortened run beside other work lagged by 4.3 s, and only 71% were conclusive.
 A trace that began after the restart said `records_incomplete`, which was untrue in 20 verdicts; it now says `hop_restarted`. An agent that could prove how long its switch was off would need no such doubt.
+With that and the fix of the discovery packets, `--scale 0.08` had every gate zero and a lag of 0.5 s. Still 123 of its 144 misses were `hop_restarted`, so each overlay had 98.1 to 98.5% and missed clause 2.
