@@ -87,3 +87,19 @@ The other tests of `internal/datapath/linux` passed their one run. After the fix
 In one run, `bulk/shaper` lost 94 packets that its fault did not explain, which is one write of iperf3. The cell added its qdisc while the traffic ran, and the kernel drops an interface's packets while it replaces
 the root qdisc. Without any agent, 89 replacements lost 304 of 20,000 datagrams, and 90 changes of parameters lost none. That shows the mechanism; the failed run kept no time of its loss.
 The cell now adds a shaper without effect before its traffic, and the fault changes the parameters.
+
+## Repeated runs on real hosts
+
+These ran on 4 cores of a busy 32-core Xeon VM, most beside other tests or a simulation.
+
+| test | passed | failures |
+|---|---|---|
+| `internal/datapath/linux` | 4 of 4 | |
+| `internal/datapath/ovs`, `TestOVN` on both kernels | 2 of 2 each | |
+| `connectors/vxlan-matrix` | 18 of 19, and 5 of 5 after the change above | The shaper's installation |
+| `connectors/ovn-default-mtu-matrix`, `connectors/mark-changes-ecmp-uplink` | 1 of 1 each | |
+| `marking/reply-counter-disables-follower` | 2 of 2 | |
+| `cases-links`, `cases-counters` | 4 of 4 each | |
+| `TestLinuxScenario`, `TestOpenVSwitchScenario` | 3 of 4 each | With about three runnable threads for each core, the first traces had not ended by the kill. No verdict was wrong. The load ran in other sessions, against which the scheduler's autogroups make nice -10 ineffective. |
+
+The 3 packets that a bursty flow on OVN once missed did not come back in 12 traces of such flows, nor in 12 without the allowance for overtakers. Whether that allowance fixes them is unknown.
