@@ -45,11 +45,13 @@ def list_lines(report: dict[str, Any], output: str) -> list[str]:
         "excess99/other/affected/max " + format_values(report, "excess_p99_s unaffected_excess_p99_s affected_excess_p99_s affected_excess_max_s"),
         "ack99 " + format_values(report, "acknowledgement_p99_s"),
         "dead notice/wait " + format_values(report, "dead_switch_notice_s dead_switch_wait_p99_s"),
-        "rate/cpu/coll/ctl/peak " + format_values(report, "sustained_traces_per_second cpu_seconds_per_trace collector_cpu_cores controller_cpu_cores peak_cpu_cores"),
+        "rate/cpu/coll/ctl/peak " + format_values(
+            report, "sustained_traces_per_second cpu_seconds_per_trace collector_cpu_cores controller_cpu_cores peak_cpu_cores"),
         "MiB all/coll/ctl/agents " + "/".join(str(report[key] // MEBIBYTE) for key in memory_keys),
         "misses: " + count_misses(output),
     ]
-    lines += ["lab lost/cpu/lag/skipped " + "/".join(row) for row in re.findall(r"(\d+) lost in full sockets, (\S+) s of CPU; .* most (\S+), skipped (\d+)", output)]
+    network_rows = re.findall(r"(\d+) lost in full sockets, (\S+) s of CPU; .* most (\S+), skipped (\d+)", output)
+    lines += ["lab lost/cpu/lag/skipped " + "/".join(row) for row in network_rows]
     lines += [finding[:300] for finding in report["findings"][:2]]
     lines += [problem[:160] for problem in re.findall(r"^problem: .*", output, re.MULTILINE)[:1]]
     if report.get("targets"):
