@@ -88,3 +88,34 @@ On 26 machines whose hosts took up to 3 cores of each, at 73cea6b4. These findin
 
 With the three livelocks of late advances removed, does any trace of the full-size `zone-loss` still wait for minutes, is every gate zero, and how much longer do engineers wait than without automation?
 One machine cannot run 100,000 switches, or cut a node's power.
+
+Three runs on 35 VMs of 8 cores, with 5 ms between the zones' nodes. The switches lost power at 20 s. The machines of the leader and of two collectors were cut off and lost power at about 26 s, and at 21 s in the last run.
+
+| | 4e48e044, seed 6101 | a091fbe7, seed 6102 | a091fbe7, seed 6102, without automation |
+|---|---|---|---|
+| acknowledged traces | 160,948 | 210,882 | 1,152 |
+| gates | 1 untrue reason | 1 untrue interruption | zero |
+| conclusive of live: all; engineers | 98.5%; 96.8% | 97.4%; 94.4% | 94.3% |
+| engineers: acknowledgement p99; wait p50; p99 of all waits, s | 1.4; 12.2; 75.9 | 0.8; 12.3; 71.3 | 0.1; 10.5; 73.0 |
+| verdicts a second in the flood | 997 | 1,307 | |
+| refusals of small tenants | 63,351 | 24,216 | |
+| wait p99 through a dead switch, s | 22.6 | 44.7 | 21.4 |
+| longest wait of an answerable trace, s | 84 | 285 | 74 |
+| peak cores; GiB | 24.4; 14.8 | 27.9; 18.2 | 3.2; 3.2 |
+| the guests' lag, s | 2.7 | 7.6 | |
+
+| seconds, at a091fbe7 with automation | p50 | p90 | p99 | last | mean of the slowest 1% |
+|---|---|---|---|---|---|
+| Acknowledgement | 0.05 | 0.41 | 2.2 | 5.6 | 0.2 |
+| Arming, with the collectors' queue | 3.8 | 16.8 | 39.3 | 53.5 | 31.8 |
+| Marking | 6.4 | 11.2 | 19.8 | 281 | 14.7 |
+| Proof | 4.2 | 9.9 | 19.8 | 64.4 | 8.8 |
+| **Wait** | **18.0** | **34.3** | **50.7** | **285** | **55.5** |
+| The reference tracer | 9.6 | 11.9 | 14.7 | 31.3 | 10.1 |
+
+- **The long proofs are gone.** The slowest 1% now wait in the collectors' queue. One engineer's trace, begun at the zone's return, was in its marking phase for 281 s and ended `dropped`; its cause is unknown.
+- **The first run's gate** was the checker's error: the switch had itself declared its claim incomplete (e169b7ed).
+- **The second run's gate** is a `hop_stalled` interruption of 1.1 s at a host, of which the lab has no record. Whether that stand-in really stalled is unknown; the guests lagged by up to 7.6 s.
+- **Engineers' misses do not come from the flood.** Without it they are as many: 12 of 34 began before the loss, and 22 are `hop_restarted` around the return, from the doubt about compact arrivals after a restart
+  ([compact-attribution.md](compact-attribution.md)). That doubt came after the first run. Its wait p99 is infinite with and without automation, so the relative target has no value.
+- Each run had other VMs, so the columns' throughput does not compare the commits.
