@@ -29,6 +29,16 @@ class HealthChecksTest(CheckTestCase):
             "the tracer's outage": build_entries(build_fault("pause collector=all duration=9s", 1)), "a later fault": build_entries(build_fault(KILL, 30)),
         })
 
+    def test_restart_before_the_trace(self) -> None:
+        def build_entries(detail: str, kill_time: float) -> list[Json]:
+            cause = {"reason": "hop_restarted", "switch_id": "router-3", "detail": detail}
+            return [*build_trace({"directions": [{"cause": cause}]}), build_fault("kill switch=router-3 duration=1s", kill_time)]
+
+        doubt = "a late packet with the compact mark may be of another trace"
+        self.assert_results(checks_health.check_switch_reasons, {"doubt": build_entries(doubt, -50)}, {
+            "no doubt": build_entries("", -50), "an old restart": build_entries(doubt, -100),
+        })
+
     def test_stalls(self) -> None:
         calls = build_trace({"directions": [{"interruptions": [{"reason": "hop_stalled", "switch_id": "host-1", "period": {"start": "1s", "end": "3s"}}]}]})
         self.assert_results(checks_health.check_switch_reasons, {"starved": [*calls, build_late_packets(2, 4)]}, {

@@ -268,6 +268,17 @@ Errors of the check itself: flows were named like VMs, which `tenant_views` took
 | On fe082de6: `per-trace`, `compact-ahead`, `real-hosts` | 1075117396, 1715789114, 116586785 | 3,335 | 1 `conclusiveness` |
 | On 51c8354e: `bulk`, `compact-per-trace`, `zone-loss`, `support` | 926937453, 933201358, 1482366966, 2047058569 | 5,017 | 2 `conclusiveness`, 1 `early_ends` |
 
+### The repetition on the final code
+
+25 runs at 05d927aa checked 27,480 traces; docs/promises.md has the counts. Four findings were new:
+
+| check | run and seed | finding |
+|---|---|---|
+| `switch_reasons` | `compact-ahead` 1807644255, `compact-per-trace` 1916914529 | 29 lines rejected a `hop_restarted` for doubt about a compact mark. Each of those switches had restarted in the minute before the trace. The check now accepts that, only for that detail, and both records pass |
+| `early_ends` | `per-trace` 1229018020 | A trace ended for total loss, and was `hop_not_armed` for a standby. Not fixed |
+| `packet_fates` | `restarts-per-trace` 884494259 | A discovery ID "may be unused". It has no record and is in no capture, so that is true. The check excuses only the IDs of the real first hop, and this one was probably granted to a predicted one |
+| `path_counts` | `zone-loss` 786898303 | 84 replies were counted where the check allows 78, in a trace of 97 s, and none was missing. The counters were probably read later than the check assumes |
+
 ## Details at 0.4.0
 
 The manual has these in shorter form.

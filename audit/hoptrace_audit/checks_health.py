@@ -15,6 +15,8 @@ MAX_NOTICE_DELAY = 15
 # A fault takes effect while the command that injects it runs, and reports are a second old.
 DURATION_TOLERANCE = 1.5
 DEFAULT_SWITCH_DOWN_AFTER = 60
+# A restarted agent has forgotten the compact marks of this period.
+MAX_DOUBT_DURATION = 60
 MIN_LOSS_DURATION, MIN_SPARSE_LOSS_DURATION = 5, 10
 MIN_MARKED_COUNTS, MIN_SPARSE_MARKED_COUNT = {"forward": 66, "reply": 44}, 3
 MIN_DENIED_COUNT = 16
@@ -26,13 +28,15 @@ FAULTS_BY_REASON = {"hop_restarted": AGENT_RESTART_FAULTS, "hop_unreachable": CO
 def check_switch_reasons(history: History) -> Results:
     """A reason that says a switch restarted, stalled or did not answer needs such a fault of that switch during the trace.
 
-    A stall is also true if the machine starved the switches at that time.
+    A stall is also true if the machine starved the switches at that time. Doubt about a compact mark can come from an earlier restart.
     """
     for trace in history.list_decided_traces():
         for direction in trace["verdict"].get("directions", []):
             for cause in [direction.get("cause", {}), *direction.get("uncertainties", []), *direction.get("interruptions", [])]:
                 if kinds := FAULTS_BY_REASON.get(cause.get("reason", "")):
                     is_true = history.has_switch_fault(trace, cause["switch_id"], kinds) or (
+                        cause["reason"] == "hop_restarted" and "may be of another trace" in cause.get("detail", "")
+                        and history.has_switch_fault(trace, cause["switch_id"], kinds, MAX_DOUBT_DURATION)) or (
                         cause["reason"] == "hop_stalled" and history.was_starved(*get_interval(trace, cause.get("period", {}))))
                     yield None if is_true else f"{trace['id']} ({trace['request']['note']}) has {cause}, and that switch had no such fault"
 

@@ -128,9 +128,9 @@ class History:
     def get_first_verdict_read_time(self, trace_id: str) -> float:
         return min((read.end for read in self.reads[trace_id] if read.verdict_digest), default=math.inf)
 
-    def has_switch_fault(self, trace: Json, switch_id: str, kinds: Iterable[str]) -> bool:
-        """Reports whether switch_id had a fault of one of kinds while trace ran."""
-        start, end = parse_time(trace["submit_time"]) - FAULT_AFTERMATH, self.get_first_verdict_read_time(trace["id"])
+    def has_switch_fault(self, trace: Json, switch_id: str, kinds: Iterable[str], aftermath: float = FAULT_AFTERMATH) -> bool:
+        """Reports whether switch_id had a fault of one of kinds while trace ran, or in the aftermath seconds before."""
+        start, end = parse_time(trace["submit_time"]) - aftermath, self.get_first_verdict_read_time(trace["id"])
         return any(fault.kind in kinds and fault.hits_switch(switch_id) and start <= fault.end and fault.start <= end for fault in self.faults)
 
     def was_starved(self, start: float, end: float) -> bool:
