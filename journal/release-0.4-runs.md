@@ -47,3 +47,26 @@ sed 's/duration: 630s/duration: 120s/; s/start: 240s/start: 50s/; s/start: 420s/
   Of 173 listed misses, 107 are `mark_unverified`, 24 omit a site, 16 are `unsampled_loss`, 13 `hop_unreachable` and 11 `sample_incomplete`.
 - **`sustained`** stayed at 3,700 to 3,900 MiB, and etcd at 65 to 77 MiB. No higher rate was tried.
 - **`headroom`** does not fit: the stand-ins took 4,296 s of CPU time, and the guests skipped 47 million packets. 1,402 traces were not acknowledged, and the acknowledgement p99 was 85 s.
+
+## At 5dd133f7
+
+| scenario | seed | gates | misses | all waits p99, s | CPU, ms | MiB: nodes, agents | guests' lag, s | withheld, s |
+|---|---|---|---|---|---|---|---|---|
+| `incident` | 640301 | 0 | 41 of 96,800 | 34.7 | 17.6 | 3,564, 1,334 | 0.4 | 58 |
+| `zone-loss --scale 0.406` | 640302 | **73 wrong** | 853 of 104,000 | 40.4 | 13.2 | 9,708, 979 | 2.8 | 37 |
+| `hot-gateway-overflow` | 640303 | 0 | 1 of 5,000 | 23.1 | 46.0 | 2,548, 250 | 0.03 | 1 |
+| `restarts` | 640304 | 0 | 6 of 600 | 43.6 | | 629, 33 | 0.07 | 0 |
+| `late-records` | 640305 | 0 | 0 of 650 | 38.8 | | 635, 42 | 0.01 | 0 |
+
+- **`incident`** was 99.96% conclusive, with an excess p99 of 1.8 s, a loss wait of 14.4 s (p50) and 24.4 s (p99), and 4.4 s and 15.3 s for the dead router. Its misses: 22 `hop_restarted`, 7 `mark_lost`, 6 omissions of the gateway, 6 `mark_unverified`.
+  Its three runs get worse with the time withheld, but they are also of three commits.
+- **`zone-loss`:** at least 44 wrong verdicts give an untrue `records_incomplete`, and at least 2 a false discovery packet. 141d7173 and 41257675 correct these two kinds. 478 misses were submitted as the zone returned.
+  The overlays had 97.6 to 98.2% and the engineers 94.4%, with 580 verdicts a second, 4,137 refusals of small tenants, 31 s through a dead switch, and 12.5 cores.
+- **`BenchmarkTenantTraffic`,** once, at 105,700 packets a second without traces. The forwarding thread of traced flows loses 25%, where 0.2.0's lost 9 to 10.5%. The cause was not isolated.
+
+| traces | rate, % | forwarding thread alone, % | p99 delay, ms |
+|---|---|---|---|
+| None, a second pair | -0.2 | -0.2 | 1.70, as the first |
+| They match no packet | -6.5 | -1.8 | 1.82 |
+| The same, without grants | -7.1 | -2.1 | 1.76 |
+| One for every flow | -29.3 | -24.6 | 1.95 |
