@@ -70,3 +70,18 @@ sed 's/duration: 630s/duration: 120s/; s/start: 240s/start: 50s/; s/start: 420s/
 | They match no packet | -6.5 | -1.8 | 1.82 |
 | The same, without grants | -7.1 | -2.1 | 1.76 |
 | One for every flow | -29.3 | -24.6 | 1.95 |
+
+## `peak` at 011b6c6c against 03a1d681
+
+Alternating runs, each commit with its own lab. Every gate was zero. docs/performance.md has the waits.
+
+| seed | 640401 | 640402 | 640403 |
+|---|---|---|---|
+| CPU time a trace, ms: old; new | 19.05; 12.68 | 20.67; 12.63 | 20.79; 14.19 |
+| collectors + controllers, MiB: old; new | 1,076 + 1,577; 1,074 + 1,566 | 1,099 + 1,937; 1,117 + 1,544 | 1,097 + 1,848; 1,089 + 1,503 |
+| both at one time, MiB: new | 2,500 | 2,544 | 2,516 |
+| acknowledgement p99, ms: old; new | 41; 45 | 42; 47 | 39; 53 |
+| withheld, s: old; new | 7; 7 | 92; 6 | 44; 494 |
+
+The ratio of the median CPU times is 0.61, and 0.67 in the one pair that the host left alone. At 32fb8991 the new code took 12.2 to 13.3 ms, so no gain since then is measurable, except in the agents' buffers: 837 MiB, from 957.
+The one miss is a `mark_unverified` at lb-1.

@@ -95,9 +95,24 @@ The run without automation was not made.
 
 A second `peak`, at 32fb8991, was stopped by mistake while it was being judged.
 
+## On one machine, before the release
+
+32 vCPUs; [release-0.4-runs.md](release-0.4-runs.md) has the runs.
+
+| seconds, p50; p90; p99; last | `peak`, 011b6c6c, seed 640401 | `peak-defaults`, 2ff525e2, seed 640103 | `incident`, 5dd133f7, seed 640301 | `zone-loss --scale 0.406`, 5dd133f7, seed 640302 |
+|---|---|---|---|---|
+| Acknowledgement | 0.02; 0.03; 0.04; 0.16 | 0.02; 0.03; 0.04; 0.17 | 0.02; 0.04; 0.08; 0.93 | 0.03; 0.14; 0.74; 3.5 |
+| Arming, with the collectors' queue | 1.6; 3.0; 5.1; 12.0 | 1.6; 2.9; 5.1; 11.1 | 1.7; 3.1; 5.3; 18.6 | 4.0; 23.4; 26.3; 31.9 |
+| Marking | 8.1; 29.9; 29.9; 30.0 | 5.9; 7.5; 9.4; 14.6 | 8.6; 29.9; 30.0; 37.3 | 6.1; 9.9; 16.2; 36.8 |
+| Proof | 0.9; 5.2; 6.8; 14.8 | 0.8; 4.4; 6.4; 12.9 | 2.5; 6.0; 7.7; 18.9 | 2.8; 7.0; 10.0; 64.5 |
+| **Wait** | **15.0; 33.2; 35.6; 47.2** | **8.9; 11.5; 16.0; 24.0** | **15.8; 31.9; 34.6; 47.9** | **16.0; 34.5; 40.3; 89.3** |
+| The limit | 33.5; 35.4; 38.1; 57.3 | 9.6; 13.6; 16.2; 28.1 | 32.7; 35.1; 37.8; 55.0 | 9.4; 11.3; 14.1; 43.7 |
+
+Only `zone-loss` is above its limit. Its slowest 1% spend 25 of their 42 s before their first mark.
+
 ## What stands in the way
 
 - **The wait** of `peak`, `incident` and `backlog` is at its limit. Only a smaller sample or a higher rate would shorten it.
-- **CPU time** on `peak` is 12 to 13 ms, nearly 4 times the calculated 3.4. A collector's summaries, handshakes and messages take a fifth each, and their numbers have not fallen.
+- **CPU time** on `peak` is 13 to 14 ms, about 4 times the calculated 3.4. A collector's summaries, handshakes and messages take a fifth each, and their numbers have not fallen.
   The controllers' fixed cost of Raft and two HTTP calls a trace already make 2.7 ms ([controller-floor.md](controller-floor.md)).
 - **`zone-loss`** needs about half the CPU time for each verdict.
