@@ -85,3 +85,17 @@ Alternating runs, each commit with its own lab. Every gate was zero. docs/perfor
 
 The ratio of the median CPU times is 0.61, and 0.67 in the one pair that the host left alone. At 32fb8991 the new code took 12.2 to 13.3 ms, so no gain since then is measurable, except in the agents' buffers: 837 MiB, from 957.
 The one miss is a `mark_unverified` at lb-1.
+
+## At a091fbe7, the released code
+
+The first two ran on a VM with older processors and 64 GiB, whose host withheld about 390 s in each. [zone-loss.md](zone-loss.md) has the runs on separate machines.
+
+| scenario | seed | gates | misses | all waits p99, s | CPU, ms | guests' lag, s |
+|---|---|---|---|---|---|---|
+| `zone-loss --scale 0.406` | 6103 | 0 | 1,330 of 104,000 | 44.5 | 17.7 | 4.6 |
+| `incident` | 6104 | **11,388 unattached late records** | 3,425 of 96,800 | 140 | 77.5 | 7.9 |
+| `incident` | 6105 | 0 | 44 of 96,800 | 34.6 | 15.6 | 0.3 |
+
+- **`zone-loss`** has none of the two kinds of wrong verdict any more. 535 of its misses were submitted in the 20 s after the loss, and 541 in those after the return.
+- **`incident` collapsed** on the slower VM from about 140 s on, as seed 640101 had: acknowledgement p99 95 s, and 101 verdicts a second in its worst minute. The guests skipped 40% of their packets.
+  The printed unattached records are of the two busiest routers. The cause was not examined. Two of five runs have collapsed, both with about 400 s withheld.
