@@ -86,9 +86,10 @@ func (a assembler) setFingerprint(p *parser, event bpf.Memory) {
 }
 
 // pullHashedBytes moves the bytes that setFingerprint reads into the linear part of the packet that p, the parser of a tc program,
-// has parsed last. A tracepoint can read only that part. The packet's bytes do not change.
+// has parsed last. A tracepoint can read only that part. The packet's bytes do not change. A segmentation buffer is left alone:
+// its layout can define its segments, and the kernel panics if that has changed.
 func (a assembler) pullHashedBytes(p *parser) {
-	a.Block(func(bpf.Label) {
+	a.If(bpf.SocketBuffer("SegmentationSize").Is(0), func() {
 		size := a.Save(p.offset.Plus(fingerprint.PayloadSize))
 		a.If(size.IsAbove(bpf.SocketBuffer("Length")), func() { a.Set(size, bpf.SocketBuffer("Length")) })
 		// Adding size to a pointer would make the verifier follow each value of the offset.
