@@ -1,0 +1,1 @@
+../../history/lib/cluster.py
