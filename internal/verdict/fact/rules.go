@@ -6,7 +6,7 @@ import "fmt"
 // No other file compares a format's version.
 const (
 	// FormatVersion is that of new evidence.
-	FormatVersion = 5
+	FormatVersion = 6
 	// MinFormatVersion is the oldest that can be verified. It lacks some premises; see NotRecorded.
 	MinFormatVersion = 2
 )
