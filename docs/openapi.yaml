@@ -4465,6 +4465,10 @@ components:
             $ref: '#/components/schemas/hoptrace.v1.AddressPeriod'
           title: address_periods
           description: The latest periods of each AddressCheck, oldest first.
+        requires_keys:
+          type: boolean
+          title: requires_keys
+          description: As in HopStatus. A collector does not store it.
       title: Watermark
       additionalProperties: false
       description: |-

@@ -216,6 +216,16 @@ type Subscribe struct {
 	// Adds claims, which last as long as the epoch. They are void unless claim_epoch is the hop's current epoch and it is armed.
 	Claims     []*Claim `protobuf:"bytes,130,rep,name=claims,proto3" json:"claims,omitempty"`
 	ClaimEpoch uint64   `protobuf:"fixed64,131,opt,name=claim_epoch,json=claimEpoch,proto3" json:"claim_epoch,omitempty"`
+	// Once the trace's claims have logged this many visits, it requires keys; see HopStatus.requires_keys. It is 0 if the
+	// collector cannot send claimed_keys. A trace that requires keys then has a gap before each watermark.
+	MaxVisitCount uint32 `protobuf:"varint,620,opt,name=max_visit_count,json=maxVisitCount,proto3" json:"max_visit_count,omitempty"`
+	// The keys that no KeyStatus has confirmed to this driver. They are void like claims, and last as long as the epoch.
+	// claimed_key_count also counts the confirmed ones.
+	ClaimedKeys     []*ClaimedKeys `protobuf:"bytes,621,rep,name=claimed_keys,json=claimedKeys,proto3" json:"claimed_keys,omitempty"`
+	ClaimedKeyCount uint32         `protobuf:"varint,622,opt,name=claimed_key_count,json=claimedKeyCount,proto3" json:"claimed_key_count,omitempty"`
+	// The flow's connections may end before their keys arrive. The hop then watches the replies to a delivery of a shared claim
+	// at once, unless another trace's claim matches it too.
+	HasManyConnections bool `protobuf:"varint,623,opt,name=has_many_connections,json=hasManyConnections,proto3" json:"has_many_connections,omitempty"`
 	// Adds checks, which last as long as the epoch. An agent without HopStatus.sends_echoes ignores them.
 	AddressChecks []*AddressCheck `protobuf:"bytes,132,rep,name=address_checks,json=addressChecks,proto3" json:"address_checks,omitempty"`
 	// The trace's statuses, records and marks yield to those of interactive traces.
@@ -378,6 +388,34 @@ func (x *Subscribe) GetClaimEpoch() uint64 {
 		return x.ClaimEpoch
 	}
 	return 0
+}
+
+func (x *Subscribe) GetMaxVisitCount() uint32 {
+	if x != nil {
+		return x.MaxVisitCount
+	}
+	return 0
+}
+
+func (x *Subscribe) GetClaimedKeys() []*ClaimedKeys {
+	if x != nil {
+		return x.ClaimedKeys
+	}
+	return nil
+}
+
+func (x *Subscribe) GetClaimedKeyCount() uint32 {
+	if x != nil {
+		return x.ClaimedKeyCount
+	}
+	return 0
+}
+
+func (x *Subscribe) GetHasManyConnections() bool {
+	if x != nil {
+		return x.HasManyConnections
+	}
+	return false
 }
 
 func (x *Subscribe) GetAddressChecks() []*AddressCheck {
@@ -844,8 +882,11 @@ type Claim struct {
 	// The earliest arrival, on the agent's clock. A later request may lower it.
 	Since int64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
 	// For the events and the departures of the visits. They steer the collector, which replaces them in the evidence.
-	HopIndex      uint32 `protobuf:"varint,5,opt,name=hop_index,json=hopIndex,proto3" json:"hop_index,omitempty"`
-	PacketId      uint32 `protobuf:"varint,6,opt,name=packet_id,json=packetId,proto3" json:"packet_id,omitempty"`
+	HopIndex uint32 `protobuf:"varint,5,opt,name=hop_index,json=hopIndex,proto3" json:"hop_index,omitempty"`
+	PacketId uint32 `protobuf:"varint,6,opt,name=packet_id,json=packetId,proto3" json:"packet_id,omitempty"`
+	// Other clients' packets can match, as behind a source NAT. A delivery is then listed, and its replies are watched, only once
+	// ClaimedKeys has named its packet.
+	IsShared      bool `protobuf:"varint,7,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,6 +963,138 @@ func (x *Claim) GetPacketId() uint32 {
 	return 0
 }
 
+func (x *Claim) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
+	}
+	return false
+}
+
+// ClaimedKeys names packets that the trace's own leaves show to have been sent with the compact mark. The hop logs the earlier
+// and later visits with their addresses and fingerprints, under the claim with claim_id.
+type ClaimedKeys struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ClaimId uint64                 `protobuf:"fixed64,1,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	// Only its network and its two addresses are used.
+	Flow          *NetworkFlow `protobuf:"bytes,2,opt,name=flow,proto3" json:"flow,omitempty"`
+	Fingerprints  []uint32     `protobuf:"fixed32,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimedKeys) Reset() {
+	*x = ClaimedKeys{}
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimedKeys) ProtoMessage() {}
+
+func (x *ClaimedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimedKeys.ProtoReflect.Descriptor instead.
+func (*ClaimedKeys) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ClaimedKeys) GetClaimId() uint64 {
+	if x != nil {
+		return x.ClaimId
+	}
+	return 0
+}
+
+func (x *ClaimedKeys) GetFlow() *NetworkFlow {
+	if x != nil {
+		return x.Flow
+	}
+	return nil
+}
+
+func (x *ClaimedKeys) GetFingerprints() []uint32 {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+// KeyStatus confirms the claimed_keys of the request whose claimed_key_count was key_count. The other fields are as in
+// ClaimStatus, for the packets with those keys.
+type KeyStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyCount      uint32                 `protobuf:"varint,1,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	CompleteSince int64                  `protobuf:"varint,2,opt,name=complete_since,json=completeSince,proto3" json:"complete_since,omitempty"`
+	RecordCount   uint32                 `protobuf:"varint,3,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyStatus) Reset() {
+	*x = KeyStatus{}
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyStatus) ProtoMessage() {}
+
+func (x *KeyStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
+func (*KeyStatus) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *KeyStatus) GetKeyCount() uint32 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *KeyStatus) GetCompleteSince() int64 {
+	if x != nil {
+		return x.CompleteSince
+	}
+	return 0
+}
+
+func (x *KeyStatus) GetRecordCount() uint32 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
 // AddressCheck makes the switch send echoes twice a second: to the address that it has for peer, and to silent_switch_id itself.
 // The result is AddressPeriod.
 type AddressCheck struct {
@@ -935,7 +1108,7 @@ type AddressCheck struct {
 
 func (x *AddressCheck) Reset() {
 	*x = AddressCheck{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1120,7 @@ func (x *AddressCheck) String() string {
 func (*AddressCheck) ProtoMessage() {}
 
 func (x *AddressCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1133,7 @@ func (x *AddressCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressCheck.ProtoReflect.Descriptor instead.
 func (*AddressCheck) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AddressCheck) GetPeer() string {
@@ -992,7 +1165,7 @@ type ClaimStatus struct {
 
 func (x *ClaimStatus) Reset() {
 	*x = ClaimStatus{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1177,7 @@ func (x *ClaimStatus) String() string {
 func (*ClaimStatus) ProtoMessage() {}
 
 func (x *ClaimStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1190,7 @@ func (x *ClaimStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimStatus.ProtoReflect.Descriptor instead.
 func (*ClaimStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClaimStatus) GetClaimId() uint64 {
@@ -1062,7 +1235,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1247,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1260,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fetch) GetTag() uint64 {
@@ -1125,7 +1298,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1310,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1323,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Release) GetTag() uint64 {
@@ -1225,6 +1398,15 @@ type HopStatus struct {
 	// The switch reads the compact mark, and the agent supports Subscribe.claims.
 	HasCompactMarks bool           `protobuf:"varint,130,opt,name=has_compact_marks,json=hasCompactMarks,proto3" json:"has_compact_marks,omitempty"`
 	Claims          []*ClaimStatus `protobuf:"bytes,131,rep,name=claims,proto3" json:"claims,omitempty"`
+	// The agent supports Subscribe.claimed_keys. key_status is that of this driver's latest request with any.
+	AcceptsClaimedKeys bool       `protobuf:"varint,620,opt,name=accepts_claimed_keys,json=acceptsClaimedKeys,proto3" json:"accepts_claimed_keys,omitempty"`
+	KeyStatus          *KeyStatus `protobuf:"bytes,621,opt,name=key_status,json=keyStatus,proto3" json:"key_status,omitempty"`
+	// Many traces claim the same packets, or the trace has reached Subscribe.max_visit_count. For the rest of the epoch, its claims
+	// log only the visits that claimed_keys name, and no ClaimStatus shows completeness. Watermarks repeat it.
+	RequiresKeys bool `protobuf:"varint,622,opt,name=requires_keys,json=requiresKeys,proto3" json:"requires_keys,omitempty"`
+	// Set only in a status without a tag: the switch falls behind with its packets, and each trace through it must divide its
+	// rate of marks by this. It holds until the next such status, or for 10 s. The agent repeats it while it is above 1.
+	MarkRateDivisor uint32 `protobuf:"varint,623,opt,name=mark_rate_divisor,json=markRateDivisor,proto3" json:"mark_rate_divisor,omitempty"`
 	// The agent supports Subscribe.address_checks. address_periods is as in Watermark, and no evidence.
 	SendsEchoes    bool             `protobuf:"varint,133,opt,name=sends_echoes,json=sendsEchoes,proto3" json:"sends_echoes,omitempty"`
 	AddressPeriods []*AddressPeriod `protobuf:"bytes,134,rep,name=address_periods,json=addressPeriods,proto3" json:"address_periods,omitempty"`
@@ -1259,7 +1441,7 @@ type HopStatus struct {
 
 func (x *HopStatus) Reset() {
 	*x = HopStatus{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1453,7 @@ func (x *HopStatus) String() string {
 func (*HopStatus) ProtoMessage() {}
 
 func (x *HopStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1466,7 @@ func (x *HopStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopStatus.ProtoReflect.Descriptor instead.
 func (*HopStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HopStatus) GetTag() uint64 {
@@ -1483,6 +1665,34 @@ func (x *HopStatus) GetClaims() []*ClaimStatus {
 	return nil
 }
 
+func (x *HopStatus) GetAcceptsClaimedKeys() bool {
+	if x != nil {
+		return x.AcceptsClaimedKeys
+	}
+	return false
+}
+
+func (x *HopStatus) GetKeyStatus() *KeyStatus {
+	if x != nil {
+		return x.KeyStatus
+	}
+	return nil
+}
+
+func (x *HopStatus) GetRequiresKeys() bool {
+	if x != nil {
+		return x.RequiresKeys
+	}
+	return false
+}
+
+func (x *HopStatus) GetMarkRateDivisor() uint32 {
+	if x != nil {
+		return x.MarkRateDivisor
+	}
+	return 0
+}
+
 func (x *HopStatus) GetSendsEchoes() bool {
 	if x != nil {
 		return x.SendsEchoes
@@ -1599,7 +1809,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1821,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1834,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Departure) GetPeer() string {
@@ -1695,7 +1905,7 @@ type EndedEpoch struct {
 
 func (x *EndedEpoch) Reset() {
 	*x = EndedEpoch{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1917,7 @@ func (x *EndedEpoch) String() string {
 func (*EndedEpoch) ProtoMessage() {}
 
 func (x *EndedEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1930,7 @@ func (x *EndedEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedEpoch.ProtoReflect.Descriptor instead.
 func (*EndedEpoch) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EndedEpoch) GetEpoch() uint64 {
@@ -1778,7 +1988,7 @@ type CommittedGrants struct {
 
 func (x *CommittedGrants) Reset() {
 	*x = CommittedGrants{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +2000,7 @@ func (x *CommittedGrants) String() string {
 func (*CommittedGrants) ProtoMessage() {}
 
 func (x *CommittedGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +2013,7 @@ func (x *CommittedGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedGrants.ProtoReflect.Descriptor instead.
 func (*CommittedGrants) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommittedGrants) GetTag() uint64 {
@@ -1840,7 +2050,7 @@ type CommittedSampler struct {
 
 func (x *CommittedSampler) Reset() {
 	*x = CommittedSampler{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2062,7 @@ func (x *CommittedSampler) String() string {
 func (*CommittedSampler) ProtoMessage() {}
 
 func (x *CommittedSampler) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2075,7 @@ func (x *CommittedSampler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedSampler.ProtoReflect.Descriptor instead.
 func (*CommittedSampler) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommittedSampler) GetSwitchId() string {
@@ -1908,7 +2118,7 @@ type UsageReceipt struct {
 
 func (x *UsageReceipt) Reset() {
 	*x = UsageReceipt{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2130,7 @@ func (x *UsageReceipt) String() string {
 func (*UsageReceipt) ProtoMessage() {}
 
 func (x *UsageReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2143,7 @@ func (x *UsageReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReceipt.ProtoReflect.Descriptor instead.
 func (*UsageReceipt) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UsageReceipt) GetTag() uint64 {
@@ -1968,7 +2178,7 @@ type FinalUsage struct {
 
 func (x *FinalUsage) Reset() {
 	*x = FinalUsage{}
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2190,7 @@ func (x *FinalUsage) String() string {
 func (*FinalUsage) ProtoMessage() {}
 
 func (x *FinalUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_agent_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2203,7 @@ func (x *FinalUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalUsage.ProtoReflect.Descriptor instead.
 func (*FinalUsage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FinalUsage) GetSamplerId() uint64 {
@@ -2031,7 +2241,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\fAgentMessage\x122\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x16.hoptrace.v1.HopStatusR\bstatuses\x122\n" +
 	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\x12@\n" +
-	"\vdescription\x18\x91\x01 \x01(\v2\x1d.hoptrace.v1.AgentDescriptionR\vdescription\"\xfc\x06\n" +
+	"\vdescription\x18\x91\x01 \x01(\v2\x1d.hoptrace.v1.AgentDescriptionR\vdescription\"\xc3\b\n" +
 	"\tSubscribe\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1b\n" +
 	"\tdriver_id\x18\x02 \x01(\x06R\bdriverId\x12!\n" +
@@ -2052,7 +2262,11 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x10committed_grants\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\x0fcommittedGrants\x12+\n" +
 	"\x06claims\x18\x82\x01 \x03(\v2\x12.hoptrace.v1.ClaimR\x06claims\x12 \n" +
 	"\vclaim_epoch\x18\x83\x01 \x01(\x06R\n" +
-	"claimEpoch\x12A\n" +
+	"claimEpoch\x12'\n" +
+	"\x0fmax_visit_count\x18\xec\x04 \x01(\rR\rmaxVisitCount\x12<\n" +
+	"\fclaimed_keys\x18\xed\x04 \x03(\v2\x18.hoptrace.v1.ClaimedKeysR\vclaimedKeys\x12+\n" +
+	"\x11claimed_key_count\x18\xee\x04 \x01(\rR\x0fclaimedKeyCount\x121\n" +
+	"\x14has_many_connections\x18\xef\x04 \x01(\bR\x12hasManyConnections\x12A\n" +
 	"\x0eaddress_checks\x18\x84\x01 \x03(\v2\x19.hoptrace.v1.AddressCheckR\raddressChecks\x12\x1a\n" +
 	"\bis_batch\x18\xa0\x01 \x01(\bR\aisBatchJ\x04\b(\x10)\"\xf6\x05\n" +
 	"\aSampler\x12\x1d\n" +
@@ -2101,14 +2315,23 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03end\x18\a \x01(\x03R\x03end\x12.\n" +
 	"\x12lists_fingerprints\x18\xfa\x01 \x01(\bR\x11listsFingerprints\x122\n" +
 	"\x14matched_fingerprints\x18\xfb\x01 \x03(\aR\x13matchedFingerprints\x12*\n" +
-	"\x10includes_compact\x18\xb6\x02 \x01(\bR\x0fincludesCompact\"\xb4\x01\n" +
+	"\x10includes_compact\x18\xb6\x02 \x01(\bR\x0fincludesCompact\"\xd1\x01\n" +
 	"\x05Claim\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x12,\n" +
 	"\x04flow\x18\x03 \x01(\v2\x18.hoptrace.v1.NetworkFlowR\x04flow\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x03R\x05since\x12\x1b\n" +
 	"\thop_index\x18\x05 \x01(\rR\bhopIndex\x12\x1b\n" +
-	"\tpacket_id\x18\x06 \x01(\rR\bpacketId\"L\n" +
+	"\tpacket_id\x18\x06 \x01(\rR\bpacketId\x12\x1b\n" +
+	"\tis_shared\x18\a \x01(\bR\bisShared\"z\n" +
+	"\vClaimedKeys\x12\x19\n" +
+	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\x12,\n" +
+	"\x04flow\x18\x02 \x01(\v2\x18.hoptrace.v1.NetworkFlowR\x04flow\x12\"\n" +
+	"\ffingerprints\x18\x03 \x03(\aR\ffingerprints\"r\n" +
+	"\tKeyStatus\x12\x1b\n" +
+	"\tkey_count\x18\x01 \x01(\rR\bkeyCount\x12%\n" +
+	"\x0ecomplete_since\x18\x02 \x01(\x03R\rcompleteSince\x12!\n" +
+	"\frecord_count\x18\x03 \x01(\rR\vrecordCount\"L\n" +
 	"\fAddressCheck\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12(\n" +
 	"\x10silent_switch_id\x18\x02 \x01(\tR\x0esilentSwitchId\"\x88\x01\n" +
@@ -2125,7 +2348,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\x9d\x0e\n" +
+	"\x14_stored_record_count\"\xdb\x0f\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -2159,7 +2382,12 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x10has_fingerprints\x18\x19 \x01(\bR\x0fhasFingerprints\x124\n" +
 	"\x16accepts_probe_protocol\x18\x1b \x01(\bR\x14acceptsProbeProtocol\x12+\n" +
 	"\x11has_compact_marks\x18\x82\x01 \x01(\bR\x0fhasCompactMarks\x121\n" +
-	"\x06claims\x18\x83\x01 \x03(\v2\x18.hoptrace.v1.ClaimStatusR\x06claims\x12\"\n" +
+	"\x06claims\x18\x83\x01 \x03(\v2\x18.hoptrace.v1.ClaimStatusR\x06claims\x121\n" +
+	"\x14accepts_claimed_keys\x18\xec\x04 \x01(\bR\x12acceptsClaimedKeys\x126\n" +
+	"\n" +
+	"key_status\x18\xed\x04 \x01(\v2\x16.hoptrace.v1.KeyStatusR\tkeyStatus\x12$\n" +
+	"\rrequires_keys\x18\xee\x04 \x01(\bR\frequiresKeys\x12+\n" +
+	"\x11mark_rate_divisor\x18\xef\x04 \x01(\rR\x0fmarkRateDivisor\x12\"\n" +
 	"\fsends_echoes\x18\x85\x01 \x01(\bR\vsendsEchoes\x12D\n" +
 	"\x0faddress_periods\x18\x86\x01 \x03(\v2\x1a.hoptrace.v1.AddressPeriodR\x0eaddressPeriods\x12,\n" +
 	"\x12pending_ring_count\x18\x1a \x01(\rR\x10pendingRingCount\x12&\n" +
@@ -2231,7 +2459,7 @@ func file_hoptrace_v1_agent_proto_rawDescGZIP() []byte {
 	return file_hoptrace_v1_agent_proto_rawDescData
 }
 
-var file_hoptrace_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_hoptrace_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_hoptrace_v1_agent_proto_goTypes = []any{
 	(*CollectorMessage)(nil), // 0: hoptrace.v1.CollectorMessage
 	(*AgentMessage)(nil),     // 1: hoptrace.v1.AgentMessage
@@ -2240,71 +2468,76 @@ var file_hoptrace_v1_agent_proto_goTypes = []any{
 	(*Counter)(nil),          // 4: hoptrace.v1.Counter
 	(*FingerprintQuery)(nil), // 5: hoptrace.v1.FingerprintQuery
 	(*Claim)(nil),            // 6: hoptrace.v1.Claim
-	(*AddressCheck)(nil),     // 7: hoptrace.v1.AddressCheck
-	(*ClaimStatus)(nil),      // 8: hoptrace.v1.ClaimStatus
-	(*Fetch)(nil),            // 9: hoptrace.v1.Fetch
-	(*Release)(nil),          // 10: hoptrace.v1.Release
-	(*HopStatus)(nil),        // 11: hoptrace.v1.HopStatus
-	(*Departure)(nil),        // 12: hoptrace.v1.Departure
-	(*EndedEpoch)(nil),       // 13: hoptrace.v1.EndedEpoch
-	(*CommittedGrants)(nil),  // 14: hoptrace.v1.CommittedGrants
-	(*CommittedSampler)(nil), // 15: hoptrace.v1.CommittedSampler
-	(*UsageReceipt)(nil),     // 16: hoptrace.v1.UsageReceipt
-	(*FinalUsage)(nil),       // 17: hoptrace.v1.FinalUsage
-	(*DropQuery)(nil),        // 18: hoptrace.v1.DropQuery
-	(*RecordBatch)(nil),      // 19: hoptrace.v1.RecordBatch
-	(*AgentDescription)(nil), // 20: hoptrace.v1.AgentDescription
-	(*NetworkFlow)(nil),      // 21: hoptrace.v1.NetworkFlow
-	(*SignedMessage)(nil),    // 22: hoptrace.v1.SignedMessage
-	(*Flow)(nil),             // 23: hoptrace.v1.Flow
-	(*Range)(nil),            // 24: hoptrace.v1.Range
-	(*PacketFilter)(nil),     // 25: hoptrace.v1.PacketFilter
-	(ArmState)(0),            // 26: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),    // 27: hoptrace.v1.SamplerStatus
-	(*AddressPeriod)(nil),    // 28: hoptrace.v1.AddressPeriod
+	(*ClaimedKeys)(nil),      // 7: hoptrace.v1.ClaimedKeys
+	(*KeyStatus)(nil),        // 8: hoptrace.v1.KeyStatus
+	(*AddressCheck)(nil),     // 9: hoptrace.v1.AddressCheck
+	(*ClaimStatus)(nil),      // 10: hoptrace.v1.ClaimStatus
+	(*Fetch)(nil),            // 11: hoptrace.v1.Fetch
+	(*Release)(nil),          // 12: hoptrace.v1.Release
+	(*HopStatus)(nil),        // 13: hoptrace.v1.HopStatus
+	(*Departure)(nil),        // 14: hoptrace.v1.Departure
+	(*EndedEpoch)(nil),       // 15: hoptrace.v1.EndedEpoch
+	(*CommittedGrants)(nil),  // 16: hoptrace.v1.CommittedGrants
+	(*CommittedSampler)(nil), // 17: hoptrace.v1.CommittedSampler
+	(*UsageReceipt)(nil),     // 18: hoptrace.v1.UsageReceipt
+	(*FinalUsage)(nil),       // 19: hoptrace.v1.FinalUsage
+	(*DropQuery)(nil),        // 20: hoptrace.v1.DropQuery
+	(*RecordBatch)(nil),      // 21: hoptrace.v1.RecordBatch
+	(*AgentDescription)(nil), // 22: hoptrace.v1.AgentDescription
+	(*NetworkFlow)(nil),      // 23: hoptrace.v1.NetworkFlow
+	(*SignedMessage)(nil),    // 24: hoptrace.v1.SignedMessage
+	(*Flow)(nil),             // 25: hoptrace.v1.Flow
+	(*Range)(nil),            // 26: hoptrace.v1.Range
+	(*PacketFilter)(nil),     // 27: hoptrace.v1.PacketFilter
+	(ArmState)(0),            // 28: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),    // 29: hoptrace.v1.SamplerStatus
+	(*AddressPeriod)(nil),    // 30: hoptrace.v1.AddressPeriod
 }
 var file_hoptrace_v1_agent_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.CollectorMessage.subscribes:type_name -> hoptrace.v1.Subscribe
-	9,  // 1: hoptrace.v1.CollectorMessage.fetches:type_name -> hoptrace.v1.Fetch
-	10, // 2: hoptrace.v1.CollectorMessage.releases:type_name -> hoptrace.v1.Release
-	18, // 3: hoptrace.v1.CollectorMessage.drop_query:type_name -> hoptrace.v1.DropQuery
-	11, // 4: hoptrace.v1.AgentMessage.statuses:type_name -> hoptrace.v1.HopStatus
-	19, // 5: hoptrace.v1.AgentMessage.batches:type_name -> hoptrace.v1.RecordBatch
-	20, // 6: hoptrace.v1.AgentMessage.description:type_name -> hoptrace.v1.AgentDescription
+	11, // 1: hoptrace.v1.CollectorMessage.fetches:type_name -> hoptrace.v1.Fetch
+	12, // 2: hoptrace.v1.CollectorMessage.releases:type_name -> hoptrace.v1.Release
+	20, // 3: hoptrace.v1.CollectorMessage.drop_query:type_name -> hoptrace.v1.DropQuery
+	13, // 4: hoptrace.v1.AgentMessage.statuses:type_name -> hoptrace.v1.HopStatus
+	21, // 5: hoptrace.v1.AgentMessage.batches:type_name -> hoptrace.v1.RecordBatch
+	22, // 6: hoptrace.v1.AgentMessage.description:type_name -> hoptrace.v1.AgentDescription
 	3,  // 7: hoptrace.v1.Subscribe.samplers:type_name -> hoptrace.v1.Sampler
 	4,  // 8: hoptrace.v1.Subscribe.counters:type_name -> hoptrace.v1.Counter
-	21, // 9: hoptrace.v1.Subscribe.fingerprint_scopes:type_name -> hoptrace.v1.NetworkFlow
+	23, // 9: hoptrace.v1.Subscribe.fingerprint_scopes:type_name -> hoptrace.v1.NetworkFlow
 	5,  // 10: hoptrace.v1.Subscribe.fingerprint_queries:type_name -> hoptrace.v1.FingerprintQuery
-	22, // 11: hoptrace.v1.Subscribe.committed_grants:type_name -> hoptrace.v1.SignedMessage
+	24, // 11: hoptrace.v1.Subscribe.committed_grants:type_name -> hoptrace.v1.SignedMessage
 	6,  // 12: hoptrace.v1.Subscribe.claims:type_name -> hoptrace.v1.Claim
-	7,  // 13: hoptrace.v1.Subscribe.address_checks:type_name -> hoptrace.v1.AddressCheck
-	23, // 14: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
-	24, // 15: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
-	25, // 16: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
-	21, // 17: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
-	25, // 18: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
-	21, // 19: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
-	21, // 20: hoptrace.v1.Claim.flow:type_name -> hoptrace.v1.NetworkFlow
-	26, // 21: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
-	27, // 22: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
-	13, // 23: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
-	8,  // 24: hoptrace.v1.HopStatus.claims:type_name -> hoptrace.v1.ClaimStatus
-	28, // 25: hoptrace.v1.HopStatus.address_periods:type_name -> hoptrace.v1.AddressPeriod
-	4,  // 26: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
-	12, // 27: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
-	12, // 28: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
-	21, // 29: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
-	22, // 30: hoptrace.v1.EndedEpoch.receipt:type_name -> hoptrace.v1.SignedMessage
-	15, // 31: hoptrace.v1.CommittedGrants.samplers:type_name -> hoptrace.v1.CommittedSampler
-	3,  // 32: hoptrace.v1.CommittedSampler.selection:type_name -> hoptrace.v1.Sampler
-	24, // 33: hoptrace.v1.CommittedSampler.grants:type_name -> hoptrace.v1.Range
-	17, // 34: hoptrace.v1.UsageReceipt.usages:type_name -> hoptrace.v1.FinalUsage
-	24, // 35: hoptrace.v1.FinalUsage.used_ids:type_name -> hoptrace.v1.Range
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	7,  // 13: hoptrace.v1.Subscribe.claimed_keys:type_name -> hoptrace.v1.ClaimedKeys
+	9,  // 14: hoptrace.v1.Subscribe.address_checks:type_name -> hoptrace.v1.AddressCheck
+	25, // 15: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
+	26, // 16: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
+	27, // 17: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
+	23, // 18: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
+	27, // 19: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
+	23, // 20: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
+	23, // 21: hoptrace.v1.Claim.flow:type_name -> hoptrace.v1.NetworkFlow
+	23, // 22: hoptrace.v1.ClaimedKeys.flow:type_name -> hoptrace.v1.NetworkFlow
+	28, // 23: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
+	29, // 24: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
+	15, // 25: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
+	10, // 26: hoptrace.v1.HopStatus.claims:type_name -> hoptrace.v1.ClaimStatus
+	8,  // 27: hoptrace.v1.HopStatus.key_status:type_name -> hoptrace.v1.KeyStatus
+	30, // 28: hoptrace.v1.HopStatus.address_periods:type_name -> hoptrace.v1.AddressPeriod
+	4,  // 29: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
+	14, // 30: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
+	14, // 31: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
+	23, // 32: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
+	24, // 33: hoptrace.v1.EndedEpoch.receipt:type_name -> hoptrace.v1.SignedMessage
+	17, // 34: hoptrace.v1.CommittedGrants.samplers:type_name -> hoptrace.v1.CommittedSampler
+	3,  // 35: hoptrace.v1.CommittedSampler.selection:type_name -> hoptrace.v1.Sampler
+	26, // 36: hoptrace.v1.CommittedSampler.grants:type_name -> hoptrace.v1.Range
+	19, // 37: hoptrace.v1.UsageReceipt.usages:type_name -> hoptrace.v1.FinalUsage
+	26, // 38: hoptrace.v1.FinalUsage.used_ids:type_name -> hoptrace.v1.Range
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_agent_proto_init() }
@@ -2318,17 +2551,17 @@ func file_hoptrace_v1_agent_proto_init() {
 	file_hoptrace_v1_signed_proto_init()
 	file_hoptrace_v1_agent_proto_msgTypes[0].OneofWrappers = []any{}
 	file_hoptrace_v1_agent_proto_msgTypes[3].OneofWrappers = []any{}
-	file_hoptrace_v1_agent_proto_msgTypes[10].OneofWrappers = []any{}
-	file_hoptrace_v1_agent_proto_msgTypes[11].OneofWrappers = []any{}
+	file_hoptrace_v1_agent_proto_msgTypes[12].OneofWrappers = []any{}
 	file_hoptrace_v1_agent_proto_msgTypes[13].OneofWrappers = []any{}
-	file_hoptrace_v1_agent_proto_msgTypes[17].OneofWrappers = []any{}
+	file_hoptrace_v1_agent_proto_msgTypes[15].OneofWrappers = []any{}
+	file_hoptrace_v1_agent_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_agent_proto_rawDesc), len(file_hoptrace_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1309,8 +1309,10 @@ type Watermark struct {
 	FingerprintAnswers []*FingerprintAnswer `protobuf:"bytes,11,rep,name=fingerprint_answers,json=fingerprintAnswers,proto3" json:"fingerprint_answers,omitempty"`
 	// The latest periods of each AddressCheck, oldest first.
 	AddressPeriods []*AddressPeriod `protobuf:"bytes,130,rep,name=address_periods,json=addressPeriods,proto3" json:"address_periods,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in HopStatus. A collector does not store it.
+	RequiresKeys  bool `protobuf:"varint,620,opt,name=requires_keys,json=requiresKeys,proto3" json:"requires_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Watermark) Reset() {
@@ -1439,6 +1441,13 @@ func (x *Watermark) GetAddressPeriods() []*AddressPeriod {
 		return x.AddressPeriods
 	}
 	return nil
+}
+
+func (x *Watermark) GetRequiresKeys() bool {
+	if x != nil {
+		return x.RequiresKeys
+	}
+	return false
 }
 
 // AddressPeriod states that holder_switch_id answered at the address of peer by start, and again after end. In between no other
@@ -2551,7 +2560,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\vflow_counts\x18\r \x03(\x04R\n" +
 	"flowCounts\x12\"\n" +
 	"\ffingerprints\x18\x0e \x03(\aR\ffingerprints\x124\n" +
-	"\areceipt\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\areceipt\"\x9b\x06\n" +
+	"\areceipt\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\areceipt\"\xc1\x06\n" +
 	"\tWatermark\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x126\n" +
@@ -2567,7 +2576,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x14receive_drop_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\x12receiveDropPeriods\x12:\n" +
 	"\fhop_readings\x18d \x03(\v2\x17.hoptrace.v1.HopReadingR\vhopReadings\x12O\n" +
 	"\x13fingerprint_answers\x18\v \x03(\v2\x1e.hoptrace.v1.FingerprintAnswerR\x12fingerprintAnswers\x12D\n" +
-	"\x0faddress_periods\x18\x82\x01 \x03(\v2\x1a.hoptrace.v1.AddressPeriodR\x0eaddressPeriodsB\x16\n" +
+	"\x0faddress_periods\x18\x82\x01 \x03(\v2\x1a.hoptrace.v1.AddressPeriodR\x0eaddressPeriods\x12$\n" +
+	"\rrequires_keys\x18\xec\x04 \x01(\bR\frequiresKeysB\x16\n" +
 	"\x14_corrupt_marks_since\"\x9f\x01\n" +
 	"\rAddressPeriod\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12(\n" +
