@@ -858,7 +858,16 @@ components:
           items:
             type: string
           title: switch_ids
-          description: Their switches when the trace began.
+          description: Their switches when the trace began. The remaining fields are set from format_version 6 on.
+        public_addresses:
+          type: array
+          items:
+            type: string
+          title: public_addresses
+        is_routed:
+          type: boolean
+          title: is_routed
+          description: The NICs are in other networks of the tenant than the source. A VPN may lead to another host with their address.
       title: Destination
       additionalProperties: false
       description: Destination is the NICs to which the inventory assigns the destination of a direction.
@@ -1026,6 +1035,16 @@ components:
             $ref: '#/components/schemas/hoptrace.v1.LostFlow'
           title: lost_flows
           description: 'For a wildcard: up to 20 of its flows that are proven to have lost marked packets, most first.'
+        destination:
+          title: destination
+          description: Where the inventory had the destination when the trace began, without its addresses. Set only beside packets that ended at another port or at an unlisted switch.
+          $ref: '#/components/schemas/hoptrace.v1.Destination'
+        watched_entries:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.WatchedEntry'
+          title: watched_entries
+          description: What the first hops watched, if that is not the traced NIC or nothing matched. Set only for the forward direction.
       title: DirectionResult
       additionalProperties: false
     hoptrace.v1.Directions:
@@ -1103,6 +1122,12 @@ components:
           description: |-
             What else the hop knows of the cause, such as "kernel reason UDP_CSUM". With queue_full it is set only for the queue of a
              shaper, and names that, as in "tbf at 10 Mbit/s". It is equal for all packets with one cause.
+        tunnel_peer:
+          type: string
+          title: tunnel_peer
+          description: |-
+            With no_neighbor: the hop had encapsulated the packet, and the unresolved address is that of the underlay. This is the
+             switch for which the packet was bound, or its tunnel address if that is no known peer's.
       title: Drop
       additionalProperties: false
       description: Drop is the cause of a discard, as it stood when the packet was discarded.
@@ -1673,6 +1698,12 @@ components:
             $ref: '#/components/schemas/hoptrace.v1.LinkHeaders'
           title: link_headers
           description: Only for the links on which packets vanished.
+        unlisted_switch_ids:
+          type: array
+          items:
+            type: string
+          title: unlisted_switch_ids
+          description: 'From format_version 6 on, with a Destination: the switches at which packets ended or to which they were last sent, and that the inventory does not list for the flow.'
       title: Evidence
       additionalProperties: false
       description: |-
@@ -2761,6 +2792,18 @@ components:
           title: underlay
           description: 'before_hop: present if previous_switch_id reported the outer headers of its packets.'
           $ref: '#/components/schemas/hoptrace.v1.UnderlayReport'
+        is_off_path:
+          type: boolean
+          title: is_off_path
+          description: The inventory has the destination on another switch and does not list switch_id for the flow, and no marked packet passed switch_id.
+        passed_sizes:
+          title: passed_sizes
+          description: 'From format_version 6 on: the sizes at the first hop of the marked packets that passed the site.'
+          $ref: '#/components/schemas/hoptrace.v1.SizeRange'
+        follows_size:
+          type: boolean
+          title: follows_size
+          description: Every lost packet was larger than all of those, and one of those passed between two lost ones. It replaces UnderlayReport.follows_size.
       title: LossSite
       additionalProperties: false
     hoptrace.v1.LostFlow:
@@ -2780,6 +2823,10 @@ components:
           type: integer
           title: site_index
           description: The index in loss_sites of the site that took most of them.
+        other_site_count:
+          type: integer
+          title: other_site_count
+          description: The part of lost_count that other sites took.
       title: LostFlow
       additionalProperties: false
     hoptrace.v1.MarginPause:
@@ -3003,6 +3050,10 @@ components:
           type: boolean
           title: follows_sample
           description: The port migrated here too late for a new sample. The origin marks only discovery packets, which check the new path.
+        followed_port:
+          type: string
+          title: followed_port
+          description: 'With the port "external": the port of a NIC whose own switch is its gateway. The origin moves with that NIC.'
       title: Origin
       additionalProperties: false
       description: Origin is a port at which packets are marked.
@@ -3121,6 +3172,20 @@ components:
           $ref: '#/components/schemas/google.protobuf.Duration'
       title: PathEdge
       additionalProperties: false
+    hoptrace.v1.PathExit:
+      type: object
+      properties:
+        port:
+          type: string
+          title: port
+        link:
+          title: link
+          $ref: '#/components/schemas/hoptrace.v1.Link'
+        delivered_count:
+          type: integer
+          title: delivered_count
+      title: PathExit
+      additionalProperties: false
     hoptrace.v1.PathNode:
       type: object
       properties:
@@ -3182,6 +3247,12 @@ components:
         flow_counts:
           title: flow_counts
           $ref: '#/components/schemas/hoptrace.v1.FlowCounts'
+        exits:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.PathExit'
+          title: exits
+          description: Set if packets were delivered at several ports, most first. exit_port is then the first, and delivered_count is of all.
       title: PathNode
       additionalProperties: false
       description: PathNode is one switch at one hop index. Counts are of distinct packets.
@@ -3810,6 +3881,10 @@ components:
           type: boolean
           title: is_at_destination_port
           description: 'On a leave to a port, or an error with a port: the inventory has the port for the packets'' destination.'
+        may_reenter:
+          type: boolean
+          title: may_reenter
+          description: 'With is_at_other_port, on a leave to an external port: the packets were for a public address of a NIC, so they may enter the cloud again.'
       title: Step
       additionalProperties: false
       description: Step is one record of each packet of a trail.
@@ -4145,6 +4220,10 @@ components:
           type: boolean
           title: is_unsupported
           description: 'With hop_not_armed: the switch is a first hop that cannot mark packets, or cannot send the trace''s probes.'
+        exit_port:
+          type: string
+          title: exit_port
+          description: 'With delivered_elsewhere or mark_lost: the port for which the packets left switch_id.'
       title: Uncertainty
       additionalProperties: false
       description: Uncertainty is a reason for which packets are unproven, or for which a direction has no sample.
@@ -4380,6 +4459,18 @@ components:
       title: WatchVerdictsResponse
       additionalProperties: false
       description: WatchVerdictsResponse is sent at the start, and then at least every 2 s.
+    hoptrace.v1.WatchedEntry:
+      type: object
+      properties:
+        port:
+          type: string
+          title: port
+        destination_address:
+          type: string
+          title: destination_address
+      title: WatchedEntry
+      additionalProperties: false
+      description: WatchedEntry is a port at which a flow was watched, with the destination address or prefix that its packets had to have there.
     hoptrace.v1.Watermark:
       type: object
       properties:

@@ -103,6 +103,10 @@ const (
 	UnverifiedPortsFirst
 	// ForwardShare: Replies that use the cap do not complete a forward sample that was stopped below a third of it.
 	ForwardShare
+	// ExpectedExits: A verdict says where its packets were watched, where they left, and where the inventory expected them.
+	ExpectedExits
+	// ObservedCauses: A cause, a delay or a number in the wording is of the packets that its sentence names.
+	ObservedCauses
 )
 
 // formatRanges has the first and the last format of each rule.
@@ -148,6 +152,9 @@ var formatRanges = [...]struct{ first, last uint32 }{
 	RestartsAtProbeOrigins: {5, FormatVersion},
 	UnverifiedPortsFirst:   {5, FormatVersion},
 	ForwardShare:           {5, FormatVersion},
+
+	ExpectedExits:  {6, FormatVersion},
+	ObservedCauses: {6, FormatVersion},
 }
 
 // AppliesTo reports whether evidence with formatVersion is judged with r.

@@ -27,9 +27,13 @@ type AddressOwner int32
 const (
 	AddressOwner_address_owner_unspecified AddressOwner = 0
 	AddressOwner_owned_by_port             AddressOwner = 1
-	// Not the port's NIC, but one of the traced NIC's network.
+	// Not the port's NIC, but one of the traced NIC's network. If the port's NIC has the address too, in another network, one of its tenant.
 	AddressOwner_owned_by_other_nic AddressOwner = 2
 	AddressOwner_owned_by_no_nic    AddressOwner = 3
+	// Not the port's NIC, but one in another network of the traced NIC's tenant.
+	AddressOwner_owned_in_other_network AddressOwner = 4
+	// It is a public address of another NIC than the port's.
+	AddressOwner_owned_as_public_address AddressOwner = 5
 )
 
 // Enum value maps for AddressOwner.
@@ -39,12 +43,16 @@ var (
 		1: "owned_by_port",
 		2: "owned_by_other_nic",
 		3: "owned_by_no_nic",
+		4: "owned_in_other_network",
+		5: "owned_as_public_address",
 	}
 	AddressOwner_value = map[string]int32{
 		"address_owner_unspecified": 0,
 		"owned_by_port":             1,
 		"owned_by_other_nic":        2,
 		"owned_by_no_nic":           3,
+		"owned_in_other_network":    4,
+		"owned_as_public_address":   5,
 	}
 )
 
@@ -883,10 +891,12 @@ func (x *OwnerLookup) GetEntries() []*PortAddress {
 }
 
 type PortAddress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Port          string                 `protobuf:"bytes,1,opt,name=port,proto3" json:"port,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Owner         AddressOwner           `protobuf:"varint,3,opt,name=owner,proto3,enum=hoptrace.v1.AddressOwner" json:"owner,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Port    string                 `protobuf:"bytes,1,opt,name=port,proto3" json:"port,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Owner   AddressOwner           `protobuf:"varint,3,opt,name=owner,proto3,enum=hoptrace.v1.AddressOwner" json:"owner,omitempty"`
+	// The packets had another destination address at their first hop.
+	IsTranslated  bool `protobuf:"varint,440,opt,name=is_translated,json=isTranslated,proto3" json:"is_translated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,6 +950,13 @@ func (x *PortAddress) GetOwner() AddressOwner {
 		return x.Owner
 	}
 	return AddressOwner_address_owner_unspecified
+}
+
+func (x *PortAddress) GetIsTranslated() bool {
+	if x != nil {
+		return x.IsTranslated
+	}
+	return false
 }
 
 // AgentDirectory has the agent address of every switch.
@@ -1536,11 +1553,12 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\x04port\x18\x03 \x01(\tR\x04port\"S\n" +
 	"\vOwnerLookup\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x122\n" +
-	"\aentries\x18\x02 \x03(\v2\x18.hoptrace.v1.PortAddressR\aentries\"l\n" +
+	"\aentries\x18\x02 \x03(\v2\x18.hoptrace.v1.PortAddressR\aentries\"\x92\x01\n" +
 	"\vPortAddress\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12/\n" +
-	"\x05owner\x18\x03 \x01(\x0e2\x19.hoptrace.v1.AddressOwnerR\x05owner\"\xf0\x02\n" +
+	"\x05owner\x18\x03 \x01(\x0e2\x19.hoptrace.v1.AddressOwnerR\x05owner\x12$\n" +
+	"\ris_translated\x18\xb8\x03 \x01(\bR\fisTranslated\"\xf0\x02\n" +
 	"\x0eAgentDirectory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12H\n" +
 	"\taddresses\x18\x02 \x03(\v2*.hoptrace.v1.AgentDirectory.AddressesEntryR\taddresses\x12=\n" +
@@ -1591,12 +1609,14 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\x12starved_collectors\x18\xa0\x01 \x03(\v2\x1c.hoptrace.v1.CollectorStatusR\x11starvedCollectors\x129\n" +
 	"\x18ignores_switch_addresses\x18\xb4\x01 \x01(\bR\x16ignoresSwitchAddresses\x12,\n" +
 	"\x0fserved_duration\x18( \x01(\x03H\x00R\x0eservedDuration\x88\x01\x01B\x12\n" +
-	"\x10_served_duration*m\n" +
+	"\x10_served_duration*\xa6\x01\n" +
 	"\fAddressOwner\x12\x1d\n" +
 	"\x19address_owner_unspecified\x10\x00\x12\x11\n" +
 	"\rowned_by_port\x10\x01\x12\x16\n" +
 	"\x12owned_by_other_nic\x10\x02\x12\x13\n" +
-	"\x0fowned_by_no_nic\x10\x03B=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"\x0fowned_by_no_nic\x10\x03\x12\x1a\n" +
+	"\x16owned_in_other_network\x10\x04\x12\x1b\n" +
+	"\x17owned_as_public_address\x10\x05B=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_commit_proto_rawDescOnce sync.Once

@@ -380,9 +380,11 @@ type Evidence struct {
 	// For a wildcard: its flows that have most packets without a delivery, at most 20.
 	MarkedFlows []*MarkedFlow `protobuf:"bytes,370,rep,name=marked_flows,json=markedFlows,proto3" json:"marked_flows,omitempty"`
 	// Only for the links on which packets vanished.
-	LinkHeaders   []*LinkHeaders `protobuf:"bytes,350,rep,name=link_headers,json=linkHeaders,proto3" json:"link_headers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LinkHeaders []*LinkHeaders `protobuf:"bytes,350,rep,name=link_headers,json=linkHeaders,proto3" json:"link_headers,omitempty"`
+	// From format_version 6 on, with a Destination: the switches at which packets ended or to which they were last sent, and that the inventory does not list for the flow.
+	UnlistedSwitchIds []string `protobuf:"bytes,440,rep,name=unlisted_switch_ids,json=unlistedSwitchIds,proto3" json:"unlisted_switch_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
@@ -684,6 +686,13 @@ func (x *Evidence) GetMarkedFlows() []*MarkedFlow {
 func (x *Evidence) GetLinkHeaders() []*LinkHeaders {
 	if x != nil {
 		return x.LinkHeaders
+	}
+	return nil
+}
+
+func (x *Evidence) GetUnlistedSwitchIds() []string {
+	if x != nil {
+		return x.UnlistedSwitchIds
 	}
 	return nil
 }
@@ -1011,7 +1020,10 @@ type Destination struct {
 	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	Ports     []string `protobuf:"bytes,3,rep,name=ports,proto3" json:"ports,omitempty"`
 	// Their switches when the trace began.
-	SwitchIds     []string `protobuf:"bytes,4,rep,name=switch_ids,json=switchIds,proto3" json:"switch_ids,omitempty"`
+	SwitchIds       []string `protobuf:"bytes,4,rep,name=switch_ids,json=switchIds,proto3" json:"switch_ids,omitempty"` // The remaining fields are set from format_version 6 on.
+	PublicAddresses []string `protobuf:"bytes,440,rep,name=public_addresses,json=publicAddresses,proto3" json:"public_addresses,omitempty"`
+	// The NICs are in other networks of the tenant than the source. A VPN may lead to another host with their address.
+	IsRouted      bool `protobuf:"varint,441,opt,name=is_routed,json=isRouted,proto3" json:"is_routed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1072,6 +1084,20 @@ func (x *Destination) GetSwitchIds() []string {
 		return x.SwitchIds
 	}
 	return nil
+}
+
+func (x *Destination) GetPublicAddresses() []string {
+	if x != nil {
+		return x.PublicAddresses
+	}
+	return nil
+}
+
+func (x *Destination) GetIsRouted() bool {
+	if x != nil {
+		return x.IsRouted
+	}
+	return false
 }
 
 // ReplyCoverage relates the origins of replies to the marked forward packets that were delivered.
@@ -1474,6 +1500,8 @@ type Origin struct {
 	IsLookedUp bool `protobuf:"varint,80,opt,name=is_looked_up,json=isLookedUp,proto3" json:"is_looked_up,omitempty"`
 	// The port migrated here too late for a new sample. The origin marks only discovery packets, which check the new path.
 	FollowsSample bool `protobuf:"varint,270,opt,name=follows_sample,json=followsSample,proto3" json:"follows_sample,omitempty"`
+	// With the port "external": the port of a NIC whose own switch is its gateway. The origin moves with that NIC.
+	FollowedPort  string `protobuf:"bytes,440,opt,name=followed_port,json=followedPort,proto3" json:"followed_port,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1576,6 +1604,13 @@ func (x *Origin) GetFollowsSample() bool {
 		return x.FollowsSample
 	}
 	return false
+}
+
+func (x *Origin) GetFollowedPort() string {
+	if x != nil {
+		return x.FollowedPort
+	}
+	return ""
 }
 
 // Grant is a range of packet IDs, bound to one origin in one epoch of its switch. The ranges of a trace are disjoint and
@@ -2161,8 +2196,10 @@ type Step struct {
 	IsAtDestinationSwitch bool `protobuf:"varint,71,opt,name=is_at_destination_switch,json=isAtDestinationSwitch,proto3" json:"is_at_destination_switch,omitempty"`
 	// On a leave to a port, or an error with a port: the inventory has the port for the packets' destination.
 	IsAtDestinationPort bool `protobuf:"varint,72,opt,name=is_at_destination_port,json=isAtDestinationPort,proto3" json:"is_at_destination_port,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With is_at_other_port, on a leave to an external port: the packets were for a public address of a NIC, so they may enter the cloud again.
+	MayReenter    bool `protobuf:"varint,440,opt,name=may_reenter,json=mayReenter,proto3" json:"may_reenter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -2342,6 +2379,13 @@ func (x *Step) GetIsAtDestinationPort() bool {
 	return false
 }
 
+func (x *Step) GetMayReenter() bool {
+	if x != nil {
+		return x.MayReenter
+	}
+	return false
+}
+
 type SlowLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromSwitchId  string                 `protobuf:"bytes,1,opt,name=from_switch_id,json=fromSwitchId,proto3" json:"from_switch_id,omitempty"`
@@ -2406,7 +2450,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\x1a\x1ahoptrace/v1/underlay.proto\"\xbf\x0e\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\x1a\x1ahoptrace/v1/underlay.proto\"\xf0\x0e\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x1d\n" +
@@ -2451,7 +2495,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\rmargin_pauses\x18\xdc\x01 \x03(\v2\x18.hoptrace.v1.MarginPauseR\fmarginPauses\x12C\n" +
 	"\x0funmarked_losses\x18\xfa\x01 \x03(\v2\x19.hoptrace.v1.UnmarkedLossR\x0eunmarkedLosses\x12;\n" +
 	"\fmarked_flows\x18\xf2\x02 \x03(\v2\x17.hoptrace.v1.MarkedFlowR\vmarkedFlows\x12<\n" +
-	"\flink_headers\x18\xde\x02 \x03(\v2\x18.hoptrace.v1.LinkHeadersR\vlinkHeadersJ\x04\b\x15\x10\x16\"R\n" +
+	"\flink_headers\x18\xde\x02 \x03(\v2\x18.hoptrace.v1.LinkHeadersR\vlinkHeaders\x12/\n" +
+	"\x13unlisted_switch_ids\x18\xb8\x03 \x03(\tR\x11unlistedSwitchIdsJ\x04\b\x15\x10\x16\"R\n" +
 	"\n" +
 	"MarkedFlow\x12%\n" +
 	"\x04flow\x18\x01 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\x12\x1d\n" +
@@ -2473,13 +2518,15 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x10WildcardCoverage\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12.\n" +
 	"\x13uncounted_switch_id\x18\x02 \x01(\tR\x11uncountedSwitchId\x121\n" +
-	"\x15shared_loss_switch_id\x18\x03 \x01(\tR\x12sharedLossSwitchId\"\x96\x01\n" +
+	"\x15shared_loss_switch_id\x18\x03 \x01(\tR\x12sharedLossSwitchId\"\xe0\x01\n" +
 	"\vDestination\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05ports\x18\x03 \x03(\tR\x05ports\x12\x1d\n" +
 	"\n" +
-	"switch_ids\x18\x04 \x03(\tR\tswitchIds\"\xca\x03\n" +
+	"switch_ids\x18\x04 \x03(\tR\tswitchIds\x12*\n" +
+	"\x10public_addresses\x18\xb8\x03 \x03(\tR\x0fpublicAddresses\x12\x1c\n" +
+	"\tis_routed\x18\xb9\x03 \x01(\bR\bisRouted\"\xca\x03\n" +
 	"\rReplyCoverage\x126\n" +
 	"\x17watched_delivery_counts\x18\x01 \x03(\rR\x15watchedDeliveryCounts\x128\n" +
 	"\x18unwatched_delivery_count\x18\x02 \x01(\rR\x16unwatchedDeliveryCount\x12.\n" +
@@ -2518,7 +2565,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"packet_ids\x18\x03 \x03(\v2\x12.hoptrace.v1.RangeR\tpacketIds\x12#\n" +
 	"\rentered_count\x18\x04 \x01(\x04R\fenteredCount\x12#\n" +
-	"\rmissing_count\x18\x05 \x01(\x04R\fmissingCount\"\x96\x03\n" +
+	"\rmissing_count\x18\x05 \x01(\x04R\fmissingCount\"\xbc\x03\n" +
 	"\x06Origin\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12\x12\n" +
@@ -2530,7 +2577,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\fis_predicted\x18\x15 \x01(\bR\visPredicted\x12 \n" +
 	"\fis_looked_up\x18P \x01(\bR\n" +
 	"isLookedUp\x12&\n" +
-	"\x0efollows_sample\x18\x8e\x02 \x01(\bR\rfollowsSample\"\xbd\x01\n" +
+	"\x0efollows_sample\x18\x8e\x02 \x01(\bR\rfollowsSample\x12$\n" +
+	"\rfollowed_port\x18\xb8\x03 \x01(\tR\ffollowedPort\"\xbd\x01\n" +
 	"\x05Grant\x12!\n" +
 	"\forigin_index\x18\x01 \x01(\rR\voriginIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x121\n" +
@@ -2587,7 +2635,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x05Trail\x12\x1d\n" +
 	"\n" +
 	"packet_ids\x18\x01 \x01(\fR\tpacketIds\x12'\n" +
-	"\x05steps\x18\x02 \x03(\v2\x11.hoptrace.v1.StepR\x05steps\"\xa3\x06\n" +
+	"\x05steps\x18\x02 \x03(\v2\x11.hoptrace.v1.StepR\x05steps\"\xc5\x06\n" +
 	"\x04Step\x12\x1f\n" +
 	"\vepoch_index\x18\x01 \x01(\rR\n" +
 	"epochIndex\x12\x1f\n" +
@@ -2617,7 +2665,9 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x12may_be_destination\x183 \x01(\bR\x10mayBeDestination\x12\x17\n" +
 	"\ais_copy\x18F \x01(\bR\x06isCopy\x127\n" +
 	"\x18is_at_destination_switch\x18G \x01(\bR\x15isAtDestinationSwitch\x123\n" +
-	"\x16is_at_destination_port\x18H \x01(\bR\x13isAtDestinationPortJ\x04\bZ\x10[\"u\n" +
+	"\x16is_at_destination_port\x18H \x01(\bR\x13isAtDestinationPort\x12 \n" +
+	"\vmay_reenter\x18\xb8\x03 \x01(\bR\n" +
+	"mayReenterJ\x04\bZ\x10[\"u\n" +
 	"\bSlowLink\x12$\n" +
 	"\x0efrom_switch_id\x18\x01 \x01(\tR\ffromSwitchId\x12 \n" +
 	"\fto_switch_id\x18\x02 \x01(\tR\n" +

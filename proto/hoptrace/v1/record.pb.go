@@ -693,7 +693,10 @@ type Drop struct {
 	AllowGroups string `protobuf:"bytes,22,opt,name=allow_groups,json=allowGroups,proto3" json:"allow_groups,omitempty"`
 	// What else the hop knows of the cause, such as "kernel reason UDP_CSUM". With queue_full it is set only for the queue of a
 	// shaper, and names that, as in "tbf at 10 Mbit/s". It is equal for all packets with one cause.
-	Detail        string `protobuf:"bytes,145,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,145,opt,name=detail,proto3" json:"detail,omitempty"`
+	// With no_neighbor: the hop had encapsulated the packet, and the unresolved address is that of the underlay. This is the
+	// switch for which the packet was bound, or its tunnel address if that is no known peer's.
+	TunnelPeer    string `protobuf:"bytes,440,opt,name=tunnel_peer,json=tunnelPeer,proto3" json:"tunnel_peer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +804,13 @@ func (x *Drop) GetAllowGroups() string {
 func (x *Drop) GetDetail() string {
 	if x != nil {
 		return x.Detail
+	}
+	return ""
+}
+
+func (x *Drop) GetTunnelPeer() string {
+	if x != nil {
+		return x.TunnelPeer
 	}
 	return ""
 }
@@ -2495,7 +2505,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\bmax_size\x18\x04 \x01(\rR\amaxSize\"N\n" +
 	"\vNetworkFlow\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\rR\anetwork\x12%\n" +
-	"\x04flow\x18\x02 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\"\xf1\x02\n" +
+	"\x04flow\x18\x02 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\"\x93\x03\n" +
 	"\x04Drop\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.hoptrace.v1.DropReasonR\x06reason\x12\x17\n" +
 	"\arule_id\x18\x02 \x01(\tR\x06ruleId\x12\x1d\n" +
@@ -2508,7 +2518,9 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\trule_name\x18\x14 \x01(\tR\bruleName\x12&\n" +
 	"\x0fis_default_deny\x18\x15 \x01(\bR\risDefaultDeny\x12!\n" +
 	"\fallow_groups\x18\x16 \x01(\tR\vallowGroups\x12\x17\n" +
-	"\x06detail\x18\x91\x01 \x01(\tR\x06detail\"\xc9\x05\n" +
+	"\x06detail\x18\x91\x01 \x01(\tR\x06detail\x12 \n" +
+	"\vtunnel_peer\x18\xb8\x03 \x01(\tR\n" +
+	"tunnelPeer\"\xc9\x05\n" +
 	"\x05Event\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hoptrace.v1.EventKindR\x04kind\x12\x1b\n" +
 	"\thop_index\x18\x02 \x01(\rR\bhopIndex\x12%\n" +

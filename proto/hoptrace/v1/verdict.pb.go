@@ -569,9 +569,13 @@ type DirectionResult struct {
 	// estimate of the flow's loss rate: the rate limit passes over packets when they crowd, which is when a queue overflows.
 	IsLossRateUnknown bool `protobuf:"varint,101,opt,name=is_loss_rate_unknown,json=isLossRateUnknown,proto3" json:"is_loss_rate_unknown,omitempty"`
 	// For a wildcard: up to 20 of its flows that are proven to have lost marked packets, most first.
-	LostFlows     []*LostFlow `protobuf:"bytes,370,rep,name=lost_flows,json=lostFlows,proto3" json:"lost_flows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostFlows []*LostFlow `protobuf:"bytes,370,rep,name=lost_flows,json=lostFlows,proto3" json:"lost_flows,omitempty"`
+	// Where the inventory had the destination when the trace began, without its addresses. Set only beside packets that ended at another port or at an unlisted switch.
+	Destination *Destination `protobuf:"bytes,440,opt,name=destination,proto3" json:"destination,omitempty"`
+	// What the first hops watched, if that is not the traced NIC or nothing matched. Set only for the forward direction.
+	WatchedEntries []*WatchedEntry `protobuf:"bytes,441,rep,name=watched_entries,json=watchedEntries,proto3" json:"watched_entries,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DirectionResult) Reset() {
@@ -828,6 +832,73 @@ func (x *DirectionResult) GetLostFlows() []*LostFlow {
 	return nil
 }
 
+func (x *DirectionResult) GetDestination() *Destination {
+	if x != nil {
+		return x.Destination
+	}
+	return nil
+}
+
+func (x *DirectionResult) GetWatchedEntries() []*WatchedEntry {
+	if x != nil {
+		return x.WatchedEntries
+	}
+	return nil
+}
+
+// WatchedEntry is a port at which a flow was watched, with the destination address or prefix that its packets had to have there.
+type WatchedEntry struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Port               string                 `protobuf:"bytes,1,opt,name=port,proto3" json:"port,omitempty"`
+	DestinationAddress string                 `protobuf:"bytes,2,opt,name=destination_address,json=destinationAddress,proto3" json:"destination_address,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *WatchedEntry) Reset() {
+	*x = WatchedEntry{}
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchedEntry) ProtoMessage() {}
+
+func (x *WatchedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchedEntry.ProtoReflect.Descriptor instead.
+func (*WatchedEntry) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WatchedEntry) GetPort() string {
+	if x != nil {
+		return x.Port
+	}
+	return ""
+}
+
+func (x *WatchedEntry) GetDestinationAddress() string {
+	if x != nil {
+		return x.DestinationAddress
+	}
+	return ""
+}
+
 type LostFlow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The flow of a request that traces it with the same vm and nic. That is the forward flow in both directions.
@@ -835,14 +906,16 @@ type LostFlow struct {
 	MarkedCount uint32 `protobuf:"varint,2,opt,name=marked_count,json=markedCount,proto3" json:"marked_count,omitempty"`
 	LostCount   uint32 `protobuf:"varint,3,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
 	// The index in loss_sites of the site that took most of them.
-	SiteIndex     uint32 `protobuf:"varint,4,opt,name=site_index,json=siteIndex,proto3" json:"site_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SiteIndex uint32 `protobuf:"varint,4,opt,name=site_index,json=siteIndex,proto3" json:"site_index,omitempty"`
+	// The part of lost_count that other sites took.
+	OtherSiteCount uint32 `protobuf:"varint,440,opt,name=other_site_count,json=otherSiteCount,proto3" json:"other_site_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LostFlow) Reset() {
 	*x = LostFlow{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +927,7 @@ func (x *LostFlow) String() string {
 func (*LostFlow) ProtoMessage() {}
 
 func (x *LostFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +940,7 @@ func (x *LostFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostFlow.ProtoReflect.Descriptor instead.
 func (*LostFlow) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LostFlow) GetFlow() *Flow {
@@ -898,6 +971,13 @@ func (x *LostFlow) GetSiteIndex() uint32 {
 	return 0
 }
 
+func (x *LostFlow) GetOtherSiteCount() uint32 {
+	if x != nil {
+		return x.OtherSiteCount
+	}
+	return 0
+}
+
 type Period struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         *durationpb.Duration   `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -908,7 +988,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1000,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1013,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Period) GetStart() *durationpb.Duration {
@@ -963,7 +1043,7 @@ type Interruption struct {
 
 func (x *Interruption) Reset() {
 	*x = Interruption{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1055,7 @@ func (x *Interruption) String() string {
 func (*Interruption) ProtoMessage() {}
 
 func (x *Interruption) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1068,7 @@ func (x *Interruption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interruption.ProtoReflect.Descriptor instead.
 func (*Interruption) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Interruption) GetReason() InconclusiveReason {
@@ -1027,7 +1107,7 @@ type TimelinePeriod struct {
 
 func (x *TimelinePeriod) Reset() {
 	*x = TimelinePeriod{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1119,7 @@ func (x *TimelinePeriod) String() string {
 func (*TimelinePeriod) ProtoMessage() {}
 
 func (x *TimelinePeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1132,7 @@ func (x *TimelinePeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelinePeriod.ProtoReflect.Descriptor instead.
 func (*TimelinePeriod) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TimelinePeriod) GetPeriod() *Period {
@@ -1106,7 +1186,7 @@ type FlowCounts struct {
 
 func (x *FlowCounts) Reset() {
 	*x = FlowCounts{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1198,7 @@ func (x *FlowCounts) String() string {
 func (*FlowCounts) ProtoMessage() {}
 
 func (x *FlowCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1211,7 @@ func (x *FlowCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowCounts.ProtoReflect.Descriptor instead.
 func (*FlowCounts) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FlowCounts) GetCoverage() CountCoverage {
@@ -1187,14 +1267,20 @@ type LossSite struct {
 	// here, by their fingerprints or by the hop's count of its discards. The flow counts give the extent of the loss.
 	UnmarkedPacketCount uint32 `protobuf:"varint,250,opt,name=unmarked_packet_count,json=unmarkedPacketCount,proto3" json:"unmarked_packet_count,omitempty"`
 	// before_hop: present if previous_switch_id reported the outer headers of its packets.
-	Underlay      *UnderlayReport `protobuf:"bytes,350,opt,name=underlay,proto3" json:"underlay,omitempty"`
+	Underlay *UnderlayReport `protobuf:"bytes,350,opt,name=underlay,proto3" json:"underlay,omitempty"`
+	// The inventory has the destination on another switch and does not list switch_id for the flow, and no marked packet passed switch_id.
+	IsOffPath bool `protobuf:"varint,440,opt,name=is_off_path,json=isOffPath,proto3" json:"is_off_path,omitempty"`
+	// From format_version 6 on: the sizes at the first hop of the marked packets that passed the site.
+	PassedSizes *SizeRange `protobuf:"bytes,441,opt,name=passed_sizes,json=passedSizes,proto3" json:"passed_sizes,omitempty"`
+	// Every lost packet was larger than all of those, and one of those passed between two lost ones. It replaces UnderlayReport.follows_size.
+	FollowsSize   bool `protobuf:"varint,442,opt,name=follows_size,json=followsSize,proto3" json:"follows_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LossSite) Reset() {
 	*x = LossSite{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1292,7 @@ func (x *LossSite) String() string {
 func (*LossSite) ProtoMessage() {}
 
 func (x *LossSite) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1305,7 @@ func (x *LossSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossSite.ProtoReflect.Descriptor instead.
 func (*LossSite) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LossSite) GetKind() SiteKind {
@@ -1306,6 +1392,27 @@ func (x *LossSite) GetUnderlay() *UnderlayReport {
 	return nil
 }
 
+func (x *LossSite) GetIsOffPath() bool {
+	if x != nil {
+		return x.IsOffPath
+	}
+	return false
+}
+
+func (x *LossSite) GetPassedSizes() *SizeRange {
+	if x != nil {
+		return x.PassedSizes
+	}
+	return nil
+}
+
+func (x *LossSite) GetFollowsSize() bool {
+	if x != nil {
+		return x.FollowsSize
+	}
+	return false
+}
+
 // UnderlayReport narrows a lossy link down to physical paths.
 type UnderlayReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1325,7 +1432,7 @@ type UnderlayReport struct {
 
 func (x *UnderlayReport) Reset() {
 	*x = UnderlayReport{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1444,7 @@ func (x *UnderlayReport) String() string {
 func (*UnderlayReport) ProtoMessage() {}
 
 func (x *UnderlayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1457,7 @@ func (x *UnderlayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnderlayReport.ProtoReflect.Descriptor instead.
 func (*UnderlayReport) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UnderlayReport) GetPaths() []*UnderlayPath {
@@ -1404,7 +1511,7 @@ type RefusedPacket struct {
 
 func (x *RefusedPacket) Reset() {
 	*x = RefusedPacket{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1523,7 @@ func (x *RefusedPacket) String() string {
 func (*RefusedPacket) ProtoMessage() {}
 
 func (x *RefusedPacket) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1536,7 @@ func (x *RefusedPacket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedPacket.ProtoReflect.Descriptor instead.
 func (*RefusedPacket) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RefusedPacket) GetEntryPort() string {
@@ -1481,13 +1588,15 @@ type Uncertainty struct {
 	IsCausedByTracing bool `protobuf:"varint,30,opt,name=is_caused_by_tracing,json=isCausedByTracing,proto3" json:"is_caused_by_tracing,omitempty"`
 	// With hop_not_armed: the switch is a first hop that cannot mark packets, or cannot send the trace's probes.
 	IsUnsupported bool `protobuf:"varint,120,opt,name=is_unsupported,json=isUnsupported,proto3" json:"is_unsupported,omitempty"`
+	// With delivered_elsewhere or mark_lost: the port for which the packets left switch_id.
+	ExitPort      string `protobuf:"bytes,440,opt,name=exit_port,json=exitPort,proto3" json:"exit_port,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Uncertainty) Reset() {
 	*x = Uncertainty{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1608,7 @@ func (x *Uncertainty) String() string {
 func (*Uncertainty) ProtoMessage() {}
 
 func (x *Uncertainty) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1621,7 @@ func (x *Uncertainty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uncertainty.ProtoReflect.Descriptor instead.
 func (*Uncertainty) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Uncertainty) GetReason() InconclusiveReason {
@@ -1585,6 +1694,13 @@ func (x *Uncertainty) GetIsUnsupported() bool {
 	return false
 }
 
+func (x *Uncertainty) GetExitPort() string {
+	if x != nil {
+		return x.ExitPort
+	}
+	return ""
+}
+
 type SizeRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MinBytes      uint32                 `protobuf:"varint,1,opt,name=min_bytes,json=minBytes,proto3" json:"min_bytes,omitempty"`
@@ -1595,7 +1711,7 @@ type SizeRange struct {
 
 func (x *SizeRange) Reset() {
 	*x = SizeRange{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1723,7 @@ func (x *SizeRange) String() string {
 func (*SizeRange) ProtoMessage() {}
 
 func (x *SizeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1736,7 @@ func (x *SizeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeRange.ProtoReflect.Descriptor instead.
 func (*SizeRange) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SizeRange) GetMinBytes() uint32 {
@@ -1664,13 +1780,15 @@ type PathNode struct {
 	GapRecordCount uint32      `protobuf:"varint,15,opt,name=gap_record_count,json=gapRecordCount,proto3" json:"gap_record_count,omitempty"`
 	Restarted      bool        `protobuf:"varint,16,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	FlowCounts     *FlowCounts `protobuf:"bytes,17,opt,name=flow_counts,json=flowCounts,proto3" json:"flow_counts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if packets were delivered at several ports, most first. exit_port is then the first, and delivered_count is of all.
+	Exits         []*PathExit `protobuf:"bytes,440,rep,name=exits,proto3" json:"exits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PathNode) Reset() {
 	*x = PathNode{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1800,7 @@ func (x *PathNode) String() string {
 func (*PathNode) ProtoMessage() {}
 
 func (x *PathNode) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1813,7 @@ func (x *PathNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathNode.ProtoReflect.Descriptor instead.
 func (*PathNode) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PathNode) GetSwitchId() string {
@@ -1817,6 +1935,73 @@ func (x *PathNode) GetFlowCounts() *FlowCounts {
 	return nil
 }
 
+func (x *PathNode) GetExits() []*PathExit {
+	if x != nil {
+		return x.Exits
+	}
+	return nil
+}
+
+type PathExit struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Port           string                 `protobuf:"bytes,1,opt,name=port,proto3" json:"port,omitempty"`
+	Link           Link                   `protobuf:"varint,2,opt,name=link,proto3,enum=hoptrace.v1.Link" json:"link,omitempty"`
+	DeliveredCount uint32                 `protobuf:"varint,3,opt,name=delivered_count,json=deliveredCount,proto3" json:"delivered_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PathExit) Reset() {
+	*x = PathExit{}
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathExit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathExit) ProtoMessage() {}
+
+func (x *PathExit) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathExit.ProtoReflect.Descriptor instead.
+func (*PathExit) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PathExit) GetPort() string {
+	if x != nil {
+		return x.Port
+	}
+	return ""
+}
+
+func (x *PathExit) GetLink() Link {
+	if x != nil {
+		return x.Link
+	}
+	return Link_link_unspecified
+}
+
+func (x *PathExit) GetDeliveredCount() uint32 {
+	if x != nil {
+		return x.DeliveredCount
+	}
+	return 0
+}
+
 type PathEdge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromNodeIndex uint32                 `protobuf:"varint,1,opt,name=from_node_index,json=fromNodeIndex,proto3" json:"from_node_index,omitempty"`
@@ -1838,7 +2023,7 @@ type PathEdge struct {
 
 func (x *PathEdge) Reset() {
 	*x = PathEdge{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2035,7 @@ func (x *PathEdge) String() string {
 func (*PathEdge) ProtoMessage() {}
 
 func (x *PathEdge) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2048,7 @@ func (x *PathEdge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathEdge.ProtoReflect.Descriptor instead.
 func (*PathEdge) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PathEdge) GetFromNodeIndex() uint32 {
@@ -1953,7 +2138,7 @@ type PacketGroup struct {
 
 func (x *PacketGroup) Reset() {
 	*x = PacketGroup{}
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2150,7 @@ func (x *PacketGroup) String() string {
 func (*PacketGroup) ProtoMessage() {}
 
 func (x *PacketGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_verdict_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_verdict_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2163,7 @@ func (x *PacketGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketGroup.ProtoReflect.Descriptor instead.
 func (*PacketGroup) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_verdict_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PacketGroup) GetPacketIds() []byte {
@@ -2031,7 +2216,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\tend_cause\x18\x05 \x01(\x0e2\x15.hoptrace.v1.EndCauseR\bendCause\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12>\n" +
 	"\rtransit_bound\x18\a \x01(\v2\x19.google.protobuf.DurationR\ftransitBound\x12%\n" +
-	"\x0eformat_version\x18\b \x01(\rR\rformatVersion\"\xe6\f\n" +
+	"\x0eformat_version\x18\b \x01(\rR\rformatVersion\"\xe8\r\n" +
 	"\x0fDirectionResult\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12.\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x14.hoptrace.v1.OutcomeR\aoutcome\x12.\n" +
@@ -2070,14 +2255,20 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\x1ecovers_only_marked_connections\x18d \x01(\bR\x1bcoversOnlyMarkedConnections\x12/\n" +
 	"\x14is_loss_rate_unknown\x18e \x01(\bR\x11isLossRateUnknown\x125\n" +
 	"\n" +
-	"lost_flows\x18\xf2\x02 \x03(\v2\x15.hoptrace.v1.LostFlowR\tlostFlows\"\x92\x01\n" +
+	"lost_flows\x18\xf2\x02 \x03(\v2\x15.hoptrace.v1.LostFlowR\tlostFlows\x12;\n" +
+	"\vdestination\x18\xb8\x03 \x01(\v2\x18.hoptrace.v1.DestinationR\vdestination\x12C\n" +
+	"\x0fwatched_entries\x18\xb9\x03 \x03(\v2\x19.hoptrace.v1.WatchedEntryR\x0ewatchedEntries\"S\n" +
+	"\fWatchedEntry\x12\x12\n" +
+	"\x04port\x18\x01 \x01(\tR\x04port\x12/\n" +
+	"\x13destination_address\x18\x02 \x01(\tR\x12destinationAddress\"\xbd\x01\n" +
 	"\bLostFlow\x12%\n" +
 	"\x04flow\x18\x01 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\x12!\n" +
 	"\fmarked_count\x18\x02 \x01(\rR\vmarkedCount\x12\x1d\n" +
 	"\n" +
 	"lost_count\x18\x03 \x01(\rR\tlostCount\x12\x1d\n" +
 	"\n" +
-	"site_index\x18\x04 \x01(\rR\tsiteIndex\"f\n" +
+	"site_index\x18\x04 \x01(\rR\tsiteIndex\x12)\n" +
+	"\x10other_site_count\x18\xb8\x03 \x01(\rR\x0eotherSiteCount\"f\n" +
 	"\x06Period\x12/\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05start\x12+\n" +
 	"\x03end\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03end\"\x91\x01\n" +
@@ -2098,7 +2289,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\bcoverage\x18\x01 \x01(\x0e2\x1a.hoptrace.v1.CountCoverageR\bcoverage\x12#\n" +
 	"\rentered_count\x18\x02 \x01(\x04R\fenteredCount\x12#\n" +
 	"\rmissing_count\x18\x03 \x01(\x04R\fmissingCount\x12+\n" +
-	"\x12lost_or_late_count\x18\x04 \x01(\x04R\x0flostOrLateCount\"\xbf\x04\n" +
+	"\x12lost_or_late_count\x18\x04 \x01(\x04R\x0flostOrLateCount\"\xc0\x05\n" +
 	"\bLossSite\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.hoptrace.v1.SiteKindR\x04kind\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12,\n" +
@@ -2112,7 +2303,10 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\x0farrival_timeout\x18\t \x01(\v2\x19.google.protobuf.DurationR\x0earrivalTimeout\x12A\n" +
 	"\x0erefused_packet\x18P \x01(\v2\x1a.hoptrace.v1.RefusedPacketR\rrefusedPacket\x123\n" +
 	"\x15unmarked_packet_count\x18\xfa\x01 \x01(\rR\x13unmarkedPacketCount\x128\n" +
-	"\bunderlay\x18\xde\x02 \x01(\v2\x1b.hoptrace.v1.UnderlayReportR\bunderlay\"\xfe\x01\n" +
+	"\bunderlay\x18\xde\x02 \x01(\v2\x1b.hoptrace.v1.UnderlayReportR\bunderlay\x12\x1f\n" +
+	"\vis_off_path\x18\xb8\x03 \x01(\bR\tisOffPath\x12:\n" +
+	"\fpassed_sizes\x18\xb9\x03 \x01(\v2\x16.hoptrace.v1.SizeRangeR\vpassedSizes\x12\"\n" +
+	"\ffollows_size\x18\xba\x03 \x01(\bR\vfollowsSize\"\xfe\x01\n" +
 	"\x0eUnderlayReport\x12/\n" +
 	"\x05paths\x18\x01 \x03(\v2\x19.hoptrace.v1.UnderlayPathR\x05paths\x12;\n" +
 	"\rarrived_sizes\x18\x02 \x01(\v2\x16.hoptrace.v1.SizeRangeR\farrivedSizes\x12+\n" +
@@ -2124,7 +2318,7 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"entry_port\x18\x01 \x01(\tR\tentryPort\x12%\n" +
 	"\x04flow\x18\x02 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\x12D\n" +
 	"\x1etranslated_destination_address\x18\x03 \x01(\tR\x1ctranslatedDestinationAddress\x12\x1b\n" +
-	"\texit_port\x18\x04 \x01(\tR\bexitPort\"\xd0\x03\n" +
+	"\texit_port\x18\x04 \x01(\tR\bexitPort\"\xee\x03\n" +
 	"\vUncertainty\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.hoptrace.v1.InconclusiveReasonR\x06reason\x12\x1b\n" +
 	"\tswitch_id\x18\x02 \x01(\tR\bswitchId\x12-\n" +
@@ -2135,10 +2329,11 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\x06period\x18\a \x01(\v2\x13.hoptrace.v1.PeriodR\x06period\x12.\n" +
 	"\x13addressed_switch_id\x18\x0f \x01(\tR\x11addressedSwitchId\x12/\n" +
 	"\x14is_caused_by_tracing\x18\x1e \x01(\bR\x11isCausedByTracing\x12%\n" +
-	"\x0eis_unsupported\x18x \x01(\bR\risUnsupported\"E\n" +
+	"\x0eis_unsupported\x18x \x01(\bR\risUnsupported\x12\x1c\n" +
+	"\texit_port\x18\xb8\x03 \x01(\tR\bexitPort\"E\n" +
 	"\tSizeRange\x12\x1b\n" +
 	"\tmin_bytes\x18\x01 \x01(\rR\bminBytes\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\"\xc7\x05\n" +
+	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\"\xf5\x05\n" +
 	"\bPathNode\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x1b\n" +
 	"\thop_index\x18\x02 \x01(\rR\bhopIndex\x12#\n" +
@@ -2161,7 +2356,12 @@ const file_hoptrace_v1_verdict_proto_rawDesc = "" +
 	"\x10gap_record_count\x18\x0f \x01(\rR\x0egapRecordCount\x12\x1c\n" +
 	"\trestarted\x18\x10 \x01(\bR\trestarted\x128\n" +
 	"\vflow_counts\x18\x11 \x01(\v2\x17.hoptrace.v1.FlowCountsR\n" +
-	"flowCounts\"\xe0\x03\n" +
+	"flowCounts\x12,\n" +
+	"\x05exits\x18\xb8\x03 \x03(\v2\x15.hoptrace.v1.PathExitR\x05exits\"n\n" +
+	"\bPathExit\x12\x12\n" +
+	"\x04port\x18\x01 \x01(\tR\x04port\x12%\n" +
+	"\x04link\x18\x02 \x01(\x0e2\x11.hoptrace.v1.LinkR\x04link\x12'\n" +
+	"\x0fdelivered_count\x18\x03 \x01(\rR\x0edeliveredCount\"\xe0\x03\n" +
 	"\bPathEdge\x12&\n" +
 	"\x0ffrom_node_index\x18\x01 \x01(\rR\rfromNodeIndex\x12\"\n" +
 	"\rto_node_index\x18\x02 \x01(\rR\vtoNodeIndex\x12%\n" +
@@ -2250,7 +2450,7 @@ func file_hoptrace_v1_verdict_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_verdict_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_hoptrace_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_hoptrace_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_hoptrace_v1_verdict_proto_goTypes = []any{
 	(Outcome)(0),                // 0: hoptrace.v1.Outcome
 	(InconclusiveReason)(0),     // 1: hoptrace.v1.InconclusiveReason
@@ -2260,91 +2460,99 @@ var file_hoptrace_v1_verdict_proto_goTypes = []any{
 	(Fate)(0),                   // 5: hoptrace.v1.Fate
 	(*Verdict)(nil),             // 6: hoptrace.v1.Verdict
 	(*DirectionResult)(nil),     // 7: hoptrace.v1.DirectionResult
-	(*LostFlow)(nil),            // 8: hoptrace.v1.LostFlow
-	(*Period)(nil),              // 9: hoptrace.v1.Period
-	(*Interruption)(nil),        // 10: hoptrace.v1.Interruption
-	(*TimelinePeriod)(nil),      // 11: hoptrace.v1.TimelinePeriod
-	(*FlowCounts)(nil),          // 12: hoptrace.v1.FlowCounts
-	(*LossSite)(nil),            // 13: hoptrace.v1.LossSite
-	(*UnderlayReport)(nil),      // 14: hoptrace.v1.UnderlayReport
-	(*RefusedPacket)(nil),       // 15: hoptrace.v1.RefusedPacket
-	(*Uncertainty)(nil),         // 16: hoptrace.v1.Uncertainty
-	(*SizeRange)(nil),           // 17: hoptrace.v1.SizeRange
-	(*PathNode)(nil),            // 18: hoptrace.v1.PathNode
-	(*PathEdge)(nil),            // 19: hoptrace.v1.PathEdge
-	(*PacketGroup)(nil),         // 20: hoptrace.v1.PacketGroup
-	(Direction)(0),              // 21: hoptrace.v1.Direction
-	(EndCause)(0),               // 22: hoptrace.v1.EndCause
-	(*durationpb.Duration)(nil), // 23: google.protobuf.Duration
-	(*Flow)(nil),                // 24: hoptrace.v1.Flow
-	(*Range)(nil),               // 25: hoptrace.v1.Range
-	(*Drop)(nil),                // 26: hoptrace.v1.Drop
-	(*UnderlayPath)(nil),        // 27: hoptrace.v1.UnderlayPath
-	(Link)(0),                   // 28: hoptrace.v1.Link
-	(ArmState)(0),               // 29: hoptrace.v1.ArmState
+	(*WatchedEntry)(nil),        // 8: hoptrace.v1.WatchedEntry
+	(*LostFlow)(nil),            // 9: hoptrace.v1.LostFlow
+	(*Period)(nil),              // 10: hoptrace.v1.Period
+	(*Interruption)(nil),        // 11: hoptrace.v1.Interruption
+	(*TimelinePeriod)(nil),      // 12: hoptrace.v1.TimelinePeriod
+	(*FlowCounts)(nil),          // 13: hoptrace.v1.FlowCounts
+	(*LossSite)(nil),            // 14: hoptrace.v1.LossSite
+	(*UnderlayReport)(nil),      // 15: hoptrace.v1.UnderlayReport
+	(*RefusedPacket)(nil),       // 16: hoptrace.v1.RefusedPacket
+	(*Uncertainty)(nil),         // 17: hoptrace.v1.Uncertainty
+	(*SizeRange)(nil),           // 18: hoptrace.v1.SizeRange
+	(*PathNode)(nil),            // 19: hoptrace.v1.PathNode
+	(*PathExit)(nil),            // 20: hoptrace.v1.PathExit
+	(*PathEdge)(nil),            // 21: hoptrace.v1.PathEdge
+	(*PacketGroup)(nil),         // 22: hoptrace.v1.PacketGroup
+	(Direction)(0),              // 23: hoptrace.v1.Direction
+	(EndCause)(0),               // 24: hoptrace.v1.EndCause
+	(*durationpb.Duration)(nil), // 25: google.protobuf.Duration
+	(*Destination)(nil),         // 26: hoptrace.v1.Destination
+	(*Flow)(nil),                // 27: hoptrace.v1.Flow
+	(*Range)(nil),               // 28: hoptrace.v1.Range
+	(*Drop)(nil),                // 29: hoptrace.v1.Drop
+	(*UnderlayPath)(nil),        // 30: hoptrace.v1.UnderlayPath
+	(Link)(0),                   // 31: hoptrace.v1.Link
+	(ArmState)(0),               // 32: hoptrace.v1.ArmState
 }
 var file_hoptrace_v1_verdict_proto_depIdxs = []int32{
 	0,  // 0: hoptrace.v1.Verdict.outcome:type_name -> hoptrace.v1.Outcome
 	1,  // 1: hoptrace.v1.Verdict.reason:type_name -> hoptrace.v1.InconclusiveReason
-	21, // 2: hoptrace.v1.Verdict.direction:type_name -> hoptrace.v1.Direction
+	23, // 2: hoptrace.v1.Verdict.direction:type_name -> hoptrace.v1.Direction
 	7,  // 3: hoptrace.v1.Verdict.directions:type_name -> hoptrace.v1.DirectionResult
-	22, // 4: hoptrace.v1.Verdict.end_cause:type_name -> hoptrace.v1.EndCause
-	23, // 5: hoptrace.v1.Verdict.transit_bound:type_name -> google.protobuf.Duration
-	21, // 6: hoptrace.v1.DirectionResult.direction:type_name -> hoptrace.v1.Direction
+	24, // 4: hoptrace.v1.Verdict.end_cause:type_name -> hoptrace.v1.EndCause
+	25, // 5: hoptrace.v1.Verdict.transit_bound:type_name -> google.protobuf.Duration
+	23, // 6: hoptrace.v1.DirectionResult.direction:type_name -> hoptrace.v1.Direction
 	0,  // 7: hoptrace.v1.DirectionResult.outcome:type_name -> hoptrace.v1.Outcome
-	16, // 8: hoptrace.v1.DirectionResult.cause:type_name -> hoptrace.v1.Uncertainty
-	13, // 9: hoptrace.v1.DirectionResult.loss_sites:type_name -> hoptrace.v1.LossSite
-	16, // 10: hoptrace.v1.DirectionResult.uncertainties:type_name -> hoptrace.v1.Uncertainty
-	18, // 11: hoptrace.v1.DirectionResult.nodes:type_name -> hoptrace.v1.PathNode
-	19, // 12: hoptrace.v1.DirectionResult.edges:type_name -> hoptrace.v1.PathEdge
-	20, // 13: hoptrace.v1.DirectionResult.packet_groups:type_name -> hoptrace.v1.PacketGroup
-	17, // 14: hoptrace.v1.DirectionResult.delivered_sizes:type_name -> hoptrace.v1.SizeRange
-	12, // 15: hoptrace.v1.DirectionResult.flow_counts:type_name -> hoptrace.v1.FlowCounts
-	9,  // 16: hoptrace.v1.DirectionResult.sample_period:type_name -> hoptrace.v1.Period
+	17, // 8: hoptrace.v1.DirectionResult.cause:type_name -> hoptrace.v1.Uncertainty
+	14, // 9: hoptrace.v1.DirectionResult.loss_sites:type_name -> hoptrace.v1.LossSite
+	17, // 10: hoptrace.v1.DirectionResult.uncertainties:type_name -> hoptrace.v1.Uncertainty
+	19, // 11: hoptrace.v1.DirectionResult.nodes:type_name -> hoptrace.v1.PathNode
+	21, // 12: hoptrace.v1.DirectionResult.edges:type_name -> hoptrace.v1.PathEdge
+	22, // 13: hoptrace.v1.DirectionResult.packet_groups:type_name -> hoptrace.v1.PacketGroup
+	18, // 14: hoptrace.v1.DirectionResult.delivered_sizes:type_name -> hoptrace.v1.SizeRange
+	13, // 15: hoptrace.v1.DirectionResult.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	10, // 16: hoptrace.v1.DirectionResult.sample_period:type_name -> hoptrace.v1.Period
 	2,  // 17: hoptrace.v1.DirectionResult.sample_limit:type_name -> hoptrace.v1.SampleLimit
-	10, // 18: hoptrace.v1.DirectionResult.interruptions:type_name -> hoptrace.v1.Interruption
-	11, // 19: hoptrace.v1.DirectionResult.timeline:type_name -> hoptrace.v1.TimelinePeriod
-	10, // 20: hoptrace.v1.DirectionResult.sample_restart:type_name -> hoptrace.v1.Interruption
-	10, // 21: hoptrace.v1.DirectionResult.sample_end:type_name -> hoptrace.v1.Interruption
-	8,  // 22: hoptrace.v1.DirectionResult.lost_flows:type_name -> hoptrace.v1.LostFlow
-	24, // 23: hoptrace.v1.LostFlow.flow:type_name -> hoptrace.v1.Flow
-	23, // 24: hoptrace.v1.Period.start:type_name -> google.protobuf.Duration
-	23, // 25: hoptrace.v1.Period.end:type_name -> google.protobuf.Duration
-	1,  // 26: hoptrace.v1.Interruption.reason:type_name -> hoptrace.v1.InconclusiveReason
-	9,  // 27: hoptrace.v1.Interruption.period:type_name -> hoptrace.v1.Period
-	9,  // 28: hoptrace.v1.TimelinePeriod.period:type_name -> hoptrace.v1.Period
-	25, // 29: hoptrace.v1.TimelinePeriod.packet_ids:type_name -> hoptrace.v1.Range
-	3,  // 30: hoptrace.v1.FlowCounts.coverage:type_name -> hoptrace.v1.CountCoverage
-	4,  // 31: hoptrace.v1.LossSite.kind:type_name -> hoptrace.v1.SiteKind
-	26, // 32: hoptrace.v1.LossSite.drop:type_name -> hoptrace.v1.Drop
-	17, // 33: hoptrace.v1.LossSite.sizes:type_name -> hoptrace.v1.SizeRange
-	23, // 34: hoptrace.v1.LossSite.arrival_timeout:type_name -> google.protobuf.Duration
-	15, // 35: hoptrace.v1.LossSite.refused_packet:type_name -> hoptrace.v1.RefusedPacket
-	14, // 36: hoptrace.v1.LossSite.underlay:type_name -> hoptrace.v1.UnderlayReport
-	27, // 37: hoptrace.v1.UnderlayReport.paths:type_name -> hoptrace.v1.UnderlayPath
-	17, // 38: hoptrace.v1.UnderlayReport.arrived_sizes:type_name -> hoptrace.v1.SizeRange
-	24, // 39: hoptrace.v1.RefusedPacket.flow:type_name -> hoptrace.v1.Flow
-	1,  // 40: hoptrace.v1.Uncertainty.reason:type_name -> hoptrace.v1.InconclusiveReason
-	23, // 41: hoptrace.v1.Uncertainty.unreachable_duration:type_name -> google.protobuf.Duration
-	9,  // 42: hoptrace.v1.Uncertainty.period:type_name -> hoptrace.v1.Period
-	28, // 43: hoptrace.v1.PathNode.exit_link:type_name -> hoptrace.v1.Link
-	24, // 44: hoptrace.v1.PathNode.flow_in:type_name -> hoptrace.v1.Flow
-	24, // 45: hoptrace.v1.PathNode.flow_out:type_name -> hoptrace.v1.Flow
-	23, // 46: hoptrace.v1.PathNode.mean_residence:type_name -> google.protobuf.Duration
-	23, // 47: hoptrace.v1.PathNode.max_residence:type_name -> google.protobuf.Duration
-	29, // 48: hoptrace.v1.PathNode.state:type_name -> hoptrace.v1.ArmState
-	12, // 49: hoptrace.v1.PathNode.flow_counts:type_name -> hoptrace.v1.FlowCounts
-	28, // 50: hoptrace.v1.PathEdge.link:type_name -> hoptrace.v1.Link
-	12, // 51: hoptrace.v1.PathEdge.flow_counts:type_name -> hoptrace.v1.FlowCounts
-	23, // 52: hoptrace.v1.PathEdge.mean_transit:type_name -> google.protobuf.Duration
-	23, // 53: hoptrace.v1.PathEdge.max_transit:type_name -> google.protobuf.Duration
-	23, // 54: hoptrace.v1.PathEdge.transit_uncertainty:type_name -> google.protobuf.Duration
-	5,  // 55: hoptrace.v1.PacketGroup.fate:type_name -> hoptrace.v1.Fate
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	11, // 18: hoptrace.v1.DirectionResult.interruptions:type_name -> hoptrace.v1.Interruption
+	12, // 19: hoptrace.v1.DirectionResult.timeline:type_name -> hoptrace.v1.TimelinePeriod
+	11, // 20: hoptrace.v1.DirectionResult.sample_restart:type_name -> hoptrace.v1.Interruption
+	11, // 21: hoptrace.v1.DirectionResult.sample_end:type_name -> hoptrace.v1.Interruption
+	9,  // 22: hoptrace.v1.DirectionResult.lost_flows:type_name -> hoptrace.v1.LostFlow
+	26, // 23: hoptrace.v1.DirectionResult.destination:type_name -> hoptrace.v1.Destination
+	8,  // 24: hoptrace.v1.DirectionResult.watched_entries:type_name -> hoptrace.v1.WatchedEntry
+	27, // 25: hoptrace.v1.LostFlow.flow:type_name -> hoptrace.v1.Flow
+	25, // 26: hoptrace.v1.Period.start:type_name -> google.protobuf.Duration
+	25, // 27: hoptrace.v1.Period.end:type_name -> google.protobuf.Duration
+	1,  // 28: hoptrace.v1.Interruption.reason:type_name -> hoptrace.v1.InconclusiveReason
+	10, // 29: hoptrace.v1.Interruption.period:type_name -> hoptrace.v1.Period
+	10, // 30: hoptrace.v1.TimelinePeriod.period:type_name -> hoptrace.v1.Period
+	28, // 31: hoptrace.v1.TimelinePeriod.packet_ids:type_name -> hoptrace.v1.Range
+	3,  // 32: hoptrace.v1.FlowCounts.coverage:type_name -> hoptrace.v1.CountCoverage
+	4,  // 33: hoptrace.v1.LossSite.kind:type_name -> hoptrace.v1.SiteKind
+	29, // 34: hoptrace.v1.LossSite.drop:type_name -> hoptrace.v1.Drop
+	18, // 35: hoptrace.v1.LossSite.sizes:type_name -> hoptrace.v1.SizeRange
+	25, // 36: hoptrace.v1.LossSite.arrival_timeout:type_name -> google.protobuf.Duration
+	16, // 37: hoptrace.v1.LossSite.refused_packet:type_name -> hoptrace.v1.RefusedPacket
+	15, // 38: hoptrace.v1.LossSite.underlay:type_name -> hoptrace.v1.UnderlayReport
+	18, // 39: hoptrace.v1.LossSite.passed_sizes:type_name -> hoptrace.v1.SizeRange
+	30, // 40: hoptrace.v1.UnderlayReport.paths:type_name -> hoptrace.v1.UnderlayPath
+	18, // 41: hoptrace.v1.UnderlayReport.arrived_sizes:type_name -> hoptrace.v1.SizeRange
+	27, // 42: hoptrace.v1.RefusedPacket.flow:type_name -> hoptrace.v1.Flow
+	1,  // 43: hoptrace.v1.Uncertainty.reason:type_name -> hoptrace.v1.InconclusiveReason
+	25, // 44: hoptrace.v1.Uncertainty.unreachable_duration:type_name -> google.protobuf.Duration
+	10, // 45: hoptrace.v1.Uncertainty.period:type_name -> hoptrace.v1.Period
+	31, // 46: hoptrace.v1.PathNode.exit_link:type_name -> hoptrace.v1.Link
+	27, // 47: hoptrace.v1.PathNode.flow_in:type_name -> hoptrace.v1.Flow
+	27, // 48: hoptrace.v1.PathNode.flow_out:type_name -> hoptrace.v1.Flow
+	25, // 49: hoptrace.v1.PathNode.mean_residence:type_name -> google.protobuf.Duration
+	25, // 50: hoptrace.v1.PathNode.max_residence:type_name -> google.protobuf.Duration
+	32, // 51: hoptrace.v1.PathNode.state:type_name -> hoptrace.v1.ArmState
+	13, // 52: hoptrace.v1.PathNode.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	20, // 53: hoptrace.v1.PathNode.exits:type_name -> hoptrace.v1.PathExit
+	31, // 54: hoptrace.v1.PathExit.link:type_name -> hoptrace.v1.Link
+	31, // 55: hoptrace.v1.PathEdge.link:type_name -> hoptrace.v1.Link
+	13, // 56: hoptrace.v1.PathEdge.flow_counts:type_name -> hoptrace.v1.FlowCounts
+	25, // 57: hoptrace.v1.PathEdge.mean_transit:type_name -> google.protobuf.Duration
+	25, // 58: hoptrace.v1.PathEdge.max_transit:type_name -> google.protobuf.Duration
+	25, // 59: hoptrace.v1.PathEdge.transit_uncertainty:type_name -> google.protobuf.Duration
+	5,  // 60: hoptrace.v1.PacketGroup.fate:type_name -> hoptrace.v1.Fate
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_verdict_proto_init() }
@@ -2361,7 +2569,7 @@ func file_hoptrace_v1_verdict_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_verdict_proto_rawDesc), len(file_hoptrace_v1_verdict_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
