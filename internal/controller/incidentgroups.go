@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/curiocloud/hoptrace/internal/controller/commitservice"
 	"github.com/curiocloud/hoptrace/internal/controller/commoncause"
 	"github.com/curiocloud/hoptrace/internal/storage/archive/index"
@@ -168,15 +166,7 @@ func (g *groupedFindings) formatKey(group findingGroup) string {
 		return ""
 	}
 	site, unproven := group.generalize()
-	cause, drop := group.Cause, site.GetDrop()
-	identity := []any{cause.GetScope(), cause.GetSymptom(), cause.GetSwitchId(), cause.GetZone(), cause.GetRack(), drop.GetReason(), drop.GetRuleGroup(), drop.GetRuleId()}
-	switch share := group.findings[0].Share; cause.GetScope() {
-	case pb.CauseScope_scope_link:
-		identity = append(identity, cmp.Or(site.GetPreviousSwitchId(), unproven.GetLastSeenSwitchId()))
-	case pb.CauseScope_scope_rule:
-		identity = append(identity, share.GetSite().GetDrop().GetRuleText(), share.GetSite().GetDrop().GetAllowGroups())
-	}
-	return fmt.Sprintf(groupKeyFormat, g.since.UnixMilli(), xxhash.Sum64(fmt.Appendf(nil, "%q", identity)))
+	return fmt.Sprintf(groupKeyFormat, g.since.UnixMilli(), commoncause.HashIncident(group.Cause, site, unproven, group.findings[0].Share.GetSite()))
 }
 
 // parseGroupKey returns the start of the period in which the group with key was found.

@@ -14,6 +14,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/security/auth"
 	"github.com/curiocloud/hoptrace/internal/storage/archive"
 	"github.com/curiocloud/hoptrace/internal/storage/archive/index"
+	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -72,6 +73,18 @@ func (c *Controller) openVerdictFeed(ctx context.Context, request *pb.WatchVerdi
 		return nil, c.convertFeedError(ctx, err)
 	}
 	return feed, nil
+}
+
+// RewindResumeToken replaces a token from the store that FollowVerdicts has refused. See archive.RewindCursor.
+func (c *Controller) RewindResumeToken(ctx context.Context, token string) (rewound string, followsGap bool, err error) {
+	foreign, _ := parseResumeToken(token) // It is nil for a damaged token.
+	if token == layout.RestoredWebhookCursor {
+		foreign = &archive.VerdictCursor{}
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	cursor, followsGap, err := c.archive.RewindCursor(ctx, foreign)
+	return formatResumeToken(cursor), followsGap, err
 }
 
 func (c *Controller) convertFeedError(ctx context.Context, err error) error {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/curiocloud/hoptrace/internal/controller/webhook"
 	"github.com/curiocloud/hoptrace/internal/security/pki"
 	"github.com/curiocloud/hoptrace/internal/storage/archive"
 	"github.com/curiocloud/hoptrace/internal/storage/archive/objects"
@@ -117,6 +118,7 @@ func (p *controllerProcess) openArchive(opened *store.Store) (*archive.Archive, 
 	config := archive.Config{
 		Store: opened, Name: name, Directory: p.archiveStorage.directory, Retention: options.retention, EvidenceRetention: options.evidenceRetention,
 		MinFreeBytes: options.minFreeBytes, CompactsHistory: p.member != nil, Logger: p.logger, Registerer: p.registry,
+		WebhookCursorNames: webhook.ListVerdictCursorNames(p.webhooks),
 	}
 	var configured []string
 	if config.IsPeerListUnknown = p.member == nil && len(p.options.initialCluster) == 0; p.member == nil && !config.IsPeerListUnknown {

@@ -102,6 +102,16 @@ func validateValues(values map[string]any) error {
 		if list, isList := value.([]any); value == nil || isList && len(list) == 0 {
 			return fmt.Errorf("%s is empty, expected a value or no such key", key)
 		}
+		// The decoder would format a number again, and turn 004711 into 2505.
+		elements, isList := value.([]any)
+		if !isList {
+			elements = []any{value}
+		}
+		for _, element := range elements {
+			if _, isText := element.(string); !isText && key != "min_trace_count" {
+				return fmt.Errorf("%s has a value that YAML reads as %.40s, expected text; put it in quotes", key, fmt.Sprint(element))
+			}
+		}
 	}
 	return nil
 }

@@ -31,6 +31,8 @@ func TestInvalidFileIsRefusedWithoutItsURL(t *testing.T) {
 	for entries, expectedText := range map[string]string{
 		"{" + valid + ", tenant: acme}":                            `unknown field "tenant"`,
 		"{" + valid + ", tenants: []}":                             "tenants is empty",
+		"{" + valid + ", tenants: [a, 004711]}":                    "tenants has a value that YAML reads as 2505",
+		"{" + valid + ", tenants: [True]}":                         "put it in quotes",
 		"{" + valid + ", tenants: null}":                           "tenants is empty",
 		"{" + valid + ", events: [drop]}":                          `events has "drop"`,
 		"{" + valid + ", outcomes: [lost]}":                        `outcomes has "lost"`,

@@ -15,6 +15,7 @@ import (
 
 	"connectrpc.com/connect"
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+	"golang.org/x/time/rate"
 
 	"github.com/curiocloud/hoptrace/internal/storage/store"
 	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
@@ -60,12 +61,16 @@ func (s *testSystem) WriteWebhookCursor(_ context.Context, _ string, cursor stor
 	if cursor.Revision != s.cursor.Revision {
 		return 0, false, nil
 	}
-	s.cursor = store.WebhookCursor{Value: cursor.Value, Revision: cursor.Revision + 1}
+	s.cursor = store.WebhookCursor{Value: cursor.Value, AcceptedHashes: cursor.AcceptedHashes, Revision: cursor.Revision + 1}
 	return s.cursor.Revision, true, nil
 }
 
 func (s *testSystem) ListIncidents(context.Context, *connect.Request[pb.ListIncidentsRequest]) (*connect.Response[pb.ListIncidentsResponse], error) {
 	return nil, errors.ErrUnsupported
+}
+
+func (s *testSystem) RewindResumeToken(context.Context, string) (string, bool, error) {
+	return "3", true, nil
 }
 
 func (s *testSystem) FollowVerdicts(ctx context.Context, request *pb.WatchVerdictsRequest, handle func(*pb.WatchVerdictsResponse) error) error {
@@ -180,15 +185,79 @@ func TestRefusedEventHoldsUpNoOther(t *testing.T) {
 	})
 }
 
-func TestCursorFromBeforeARestoreIsReportedAsAnOmission(t *testing.T) {
+func TestCursorFromBeforeARestoreIsReportedAndRewound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		system := newTestSystem(t)
 		system.cursor, system.verdictCount = store.WebhookCursor{Value: []byte("foreign"), Revision: 7}, 5
 		system.startController("first")
 		time.Sleep(2 * leaseTimeout)
 		system.change(time.Second, func() { system.verdictCount = 6 })
-		system.expectAcceptedIDs("omitted_6a81b47405b648ed", "verdict_5")
+		system.expectAcceptedIDs(newOmission("3", nil).id, "verdict_3", "verdict_4", "verdict_5")
 	})
+}
+
+func listVerdictIDs(count int) (ids []string) {
+	for index := range count {
+		ids = append(ids, "verdict_"+strconv.Itoa(index))
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func TestEventsThatAreAllRefusedWaitAcrossACrash(t *testing.T) {
+	for _, verdictCount := range []int{1, 50, maxRefusedCount + 50} {
+		synctest.Test(t, func(t *testing.T) {
+			system := newTestSystem(t)
+			stopFirst := system.startController("first")
+			system.startController("second")
+			system.change(3*time.Minute, func() {
+				system.verdictCount, system.getStatus = verdictCount, func(string, string) int { return http.StatusBadRequest }
+			})
+			stopFirst()
+			time.Sleep(time.Minute)
+			system.change(2*time.Minute, func() { system.getStatus = func(string, string) int { return http.StatusOK } })
+			system.expectAcceptedIDs(listVerdictIDs(verdictCount)...)
+		})
+	}
+}
+
+func TestEventThatIsRefusedAmongAcceptedOnesIsCountedAsOmitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		system := newTestSystem(t)
+		system.getStatus = func(_, eventID string) int {
+			return map[bool]int{true: http.StatusUnprocessableEntity, false: http.StatusOK}[eventID == "verdict_0"]
+		}
+		stopFirst := system.startController("first")
+		system.startController("second")
+		system.change(time.Second, func() { system.verdictCount = 1 })
+		system.change(3*time.Second, func() { system.verdictCount = 2 })
+		stopFirst()
+		system.change(20*time.Second, func() {})
+		system.change(2*time.Minute, func() { system.verdictCount = 3 })
+		system.expectAcceptedIDs(newOmission("[verdict_0]", nil).id, "verdict_1", "verdict_2")
+		system.change(0, func() {
+			if string(system.cursor.Value) != "3" {
+				t.Errorf("the cursor is %q, expected 3", system.cursor.Value)
+			}
+		})
+	})
+}
+
+func TestDestinationWithARateLimitGetsEachEventOnce(t *testing.T) {
+	// The longer interval ends each lease.
+	for _, interval := range []time.Duration{time.Second, 2 * outageTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			const verdictCount = 100
+			system, limiter := newTestSystem(t), rate.NewLimiter(rate.Every(interval), 1)
+			system.getStatus = func(string, string) int {
+				return map[bool]int{true: http.StatusOK, false: http.StatusTooManyRequests}[limiter.Allow()]
+			}
+			system.startController("first")
+			system.startController("second")
+			system.change(2*verdictCount*interval, func() { system.verdictCount = verdictCount })
+			system.expectAcceptedIDs(listVerdictIDs(verdictCount)...)
+		})
+	}
 }
 
 func TestIncidentIsSentOnceUntilItRecurs(t *testing.T) {

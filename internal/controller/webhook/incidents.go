@@ -1,18 +1,17 @@
 package webhook
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/curiocloud/hoptrace/internal/controller/commoncause"
 	"github.com/curiocloud/hoptrace/internal/util/contexttime"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -23,7 +22,8 @@ const (
 	// maxCatchUpPeriod bounds what is added to incidentPeriod after an outage.
 	maxCatchUpPeriod = 24 * time.Hour
 	// maxIncidentCount is the largest limit of the API.
-	maxIncidentCount = 1000
+	maxIncidentCount       = 1000
+	maxStoredIncidentCount = 8 * maxIncidentCount
 	// The pause between two lists is pauseFactor times the duration of the first, and at least minListInterval.
 	minListInterval = 2 * time.Second
 	pauseFactor     = 10
@@ -32,9 +32,15 @@ const (
 // deliverIncidents sends each incident that reaches the destination's min_trace_count. It returns only with an error.
 func (f *eventFeeds) deliverIncidents(ctx context.Context, held *lease) error {
 	cursor := &pb.StoredIncidentCursor{}
-	if proto.Unmarshal(held.initial.Value, cursor) != nil {
-		cursor = &pb.StoredIncidentCursor{Round: uint64(held.initial.Revision)} // That repeats the current incidents, with unused IDs.
+	if proto.Unmarshal(held.initial.Value, cursor) != nil || len(held.initial.Value) == 0 {
+		// The IDs of the events must differ from those before a restore, or before the damage, and be equal for each holder.
+		cursor = &pb.StoredIncidentCursor{Round: uint64(time.Now().Unix())}
+		held.setValue(encodeCursor(cursor), nil)
+		if err := held.write(ctx); err != nil {
+			return err
+		}
 	}
+	pending := newOutbox(f.sender, held)
 	for {
 		listTime, period := time.Now(), incidentPeriod
 		if cursor.GetListTime() != nil {
@@ -46,18 +52,31 @@ func (f *eventFeeds) deliverIncidents(ctx context.Context, held *lease) error {
 		}
 		pause := max(minListInterval, pauseFactor*time.Since(listTime))
 		events, next := selectNewIncidents(listRows(response.Msg), cursor, f.destination.MinTraceCount)
-		if err := f.sender.sendEvents(ctx, events...); err != nil {
-			return err
+		if response.Msg.GetOmittedTraceCount() > 0 || response.Msg.GetIsGroupingPartial() {
+			next.IncidentHashes = keepEarlierHashes(next.GetIncidentHashes(), cursor.GetIncidentHashes())
 		}
 		cursor, next.ListTime = next, timestamppb.New(listTime)
-		encoded, err := proto.Marshal(cursor)
-		if err != nil {
+		if err := pending.deliver(ctx, encodeCursor(cursor), events); err != nil {
 			return err
 		}
-		if held.setValue(encoded); !contexttime.Sleep(ctx, pause) {
+		if !contexttime.Sleep(ctx, pause) {
 			return ctx.Err()
 		}
 	}
+}
+
+func encodeCursor(cursor *pb.StoredIncidentCursor) []byte {
+	encoded, _ := proto.Marshal(cursor) // It has no string that could be invalid.
+	return encoded
+}
+
+// keepEarlierHashes returns the sorted union, because an incident that an incomplete list lacks may go on. Beyond
+// maxStoredIncidentCount it returns listed, and the others may be sent again.
+func keepEarlierHashes(listed, earlier []uint64) []uint64 {
+	if union := slices.Compact(slices.Sorted(slices.Values(slices.Concat(listed, earlier)))); len(union) <= maxStoredIncidentCount {
+		return union
+	}
+	return listed
 }
 
 // listRows returns the incidents of response, and one for each unreachable switch that is in none.
@@ -92,18 +111,11 @@ func selectNewIncidents(rows []*pb.Incident, cursor *pb.StoredIncidentCursor, mi
 	return events, next
 }
 
-// hashIncident covers what stays equal while row gains traces and members. Its key does not: that changes with the period, and with
-// the example of a hidden rule.
+// hashIncident does not use the key of row, which changes with the period, and with the example of a hidden rule.
 func hashIncident(row *pb.Incident) uint64 {
-	site, unproven, cause := row.GetSite(), row.GetUnproven(), row.GetCommonCause()
-	drop := site.GetDrop()
-	senderID := cmp.Or(site.GetPreviousSwitchId(), unproven.GetLastSeenSwitchId())
-	identity := []any{drop.GetReason(), drop.GetRuleGroup(), drop.GetRuleId(), cause.GetScope(), cause.GetSymptom(), cause.GetSwitchId(), cause.GetZone(), cause.GetRack()}
-	switch {
-	case cause == nil:
-		identity = append(identity, site.GetKind(), site.GetSwitchId(), senderID, unproven.GetReason(), unproven.GetSwitchId())
-	case cause.GetScope() == pb.CauseScope_scope_link:
-		identity = append(identity, senderID)
+	var memberSite *pb.LossSite
+	if members := row.GetMembers(); len(members) > 0 {
+		memberSite = members[0].GetSite()
 	}
-	return xxhash.Sum64(fmt.Appendf(nil, "%q", identity))
+	return commoncause.HashIncident(row.GetCommonCause(), row.GetSite(), row.GetUnproven(), memberSite)
 }

@@ -1,9 +1,13 @@
 package webhook
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +21,8 @@ const (
 	renewalInterval = time.Second
 	// leaseTimeout is for how long a cursor must stay unwritten before another controller takes it.
 	leaseTimeout = 5 * renewalInterval
+	// maxAcceptedHashCount bounds the progress that is stored beyond a cursor. A successor repeats the other events.
+	maxAcceptedHashCount = 8192
 )
 
 var errLeaseLost = errors.New("another controller has taken over")
@@ -37,8 +43,10 @@ type lease struct {
 
 	writeMutex sync.Mutex // Guards revision.
 	revision   int64
-	valueMutex sync.Mutex // Guards value.
+	valueMutex sync.Mutex // Guards the fields below.
 	value      []byte
+	// acceptedHashes has delivered events after value.
+	acceptedHashes []uint64
 }
 
 // runWithLease calls deliver whenever this controller holds the lease of name, until ctx ends.
@@ -46,10 +54,19 @@ func runWithLease(ctx context.Context, cursors CursorStore, name string, logger 
 	for held := acquireLease(ctx, cursors, name); held != nil; held = acquireLease(ctx, cursors, name) {
 		logger.Info("this controller delivers to a webhook")
 		group, termContext := errgroup.WithContext(ctx)
-		group.Go(func() error { return deliver(termContext, held) })
+		group.Go(func() (err error) {
+			// Each controller would get the same event in turn, so a panic in its wording must end none of them.
+			defer func() {
+				if cause := recover(); cause != nil {
+					err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+				}
+			}()
+			return deliver(termContext, held)
+		})
 		group.Go(func() error { return held.renew(termContext) })
 		if err := group.Wait(); ctx.Err() == nil {
 			logger.Warn("this controller no longer delivers to a webhook", "error", err)
+			_ = held.write(ctx) // After an error, the next holder repeats the events of the last second.
 		}
 		// The others get the first chance, because the cause may be this controller's own network.
 		contexttime.Sleep(ctx, 2*renewalInterval)
@@ -73,25 +90,36 @@ func acquireLease(ctx context.Context, cursors CursorStore, name string) *lease 
 		if cursor.Revision != 0 && time.Since(seenTime) < leaseTimeout {
 			continue
 		}
-		if held := (&lease{store: cursors, name: name, initial: cursor, revision: cursor.Revision, value: cursor.Value}); held.write(ctx) == nil {
+		held := &lease{store: cursors, name: name, initial: cursor, revision: cursor.Revision, value: cursor.Value, acceptedHashes: cursor.AcceptedHashes}
+		if held.write(ctx) == nil {
 			return held
 		}
 	}
 	return nil
 }
 
-// setValue makes value the cursor from the next write on.
-func (l *lease) setValue(value []byte) {
+// setValue makes value the cursor from the next write on. laterHashes has the delivered events after it.
+func (l *lease) setValue(value []byte, laterHashes []uint64) {
 	l.valueMutex.Lock()
 	defer l.valueMutex.Unlock()
-	l.value = value
+	if !bytes.Equal(l.value, value) {
+		l.value, l.acceptedHashes = value, laterHashes[:min(len(laterHashes), maxAcceptedHashCount)]
+	}
+}
+
+func (l *lease) addAccepted(accepted event) {
+	l.valueMutex.Lock()
+	defer l.valueMutex.Unlock()
+	if len(l.acceptedHashes) < maxAcceptedHashCount {
+		l.acceptedHashes = append(l.acceptedHashes, accepted.hashID())
+	}
 }
 
 func (l *lease) write(ctx context.Context) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	l.valueMutex.Lock()
-	cursor := store.WebhookCursor{Value: l.value, Revision: l.revision}
+	cursor := store.WebhookCursor{Value: l.value, AcceptedHashes: slices.Clone(l.acceptedHashes), Revision: l.revision}
 	l.valueMutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, leaseTimeout)
 	defer cancel()

@@ -11,10 +11,13 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -26,14 +29,14 @@ const (
 	requestTimeout = 10 * time.Second
 	// maxRequestCount concurrent requests keep up with 3,000 verdicts a second if the destination answers in 10 ms.
 	maxRequestCount = 32
-	// After maxAttemptCount attempts, which take about a minute, the controller gives up its lease and the next holder tries.
-	maxAttemptCount  = 8
+	// After outageTimeout in which no request has succeeded, the controller gives up its lease and the next holder tries.
+	outageTimeout    = time.Minute
 	firstRetryDelay  = 500 * time.Millisecond
 	maxRetryAfter    = 10 * time.Minute
 	maxResponseBytes = 64 << 10
 )
 
-// refusalStatuses say that the destination will never accept this event. Repeating it would hold up all later ones.
+// refusalStatuses may mean that the destination will never accept this event, so later events do not wait for it.
 var refusalStatuses = []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}
 
 // event has the same id whenever it is sent.
@@ -42,6 +45,8 @@ type event struct {
 	body *pb.WebhookEvent
 }
 
+func (e event) hashID() uint64 { return xxhash.Sum64String(e.id) }
+
 // sender signs and posts events as the Standard Webhooks specification says.
 type sender struct {
 	destination *Destination
@@ -49,59 +54,93 @@ type sender struct {
 	logger      *slog.Logger
 	metrics     *Metrics
 	failureLog  rate.Sometimes
+	// retrySlot lets one event at a time be repeated, so that a destination that is failing or limits its rate gets few requests.
+	retrySlot     *semaphore.Weighted
+	acceptedCount atomic.Uint64
 }
 
 func newSender(destination *Destination, logger *slog.Logger, metrics *Metrics) *sender {
-	return &sender{destination: destination, logger: logger, metrics: metrics, failureLog: rate.Sometimes{Interval: 10 * time.Second}, client: &http.Client{
+	client := &http.Client{
 		Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, TLSClientConfig: destination.tlsConfig, MaxIdleConnsPerHost: maxRequestCount, IdleConnTimeout: time.Minute,
 		},
 		// A redirect would send tenants' data to an address that no admin has named.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Timeout:       requestTimeout,
-	}}
+	}
+	return &sender{
+		destination: destination, client: client, logger: logger, metrics: metrics, failureLog: rate.Sometimes{Interval: 10 * time.Second}, retrySlot: semaphore.NewWeighted(1),
+	}
 }
 
-// sendEvents returns nil once the destination has accepted or refused each of events.
-func (s *sender) sendEvents(ctx context.Context, events ...event) error {
+// sendEvents returns once the destination has accepted or refused each of events. It calls handleAccepted concurrently.
+func (s *sender) sendEvents(ctx context.Context, events []event, handleAccepted func(event)) (isAccepted []bool, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxRequestCount)
-	for _, event := range events {
-		group.Go(func() error { return s.sendEvent(ctx, event) })
+	isAccepted = make([]bool, len(events))
+	for index, event := range events {
+		group.Go(func() (err error) {
+			if isAccepted[index], err = s.sendEvent(ctx, event); isAccepted[index] {
+				handleAccepted(event)
+			}
+			return err
+		})
 	}
-	return group.Wait()
+	return isAccepted, group.Wait()
 }
 
-func (s *sender) sendEvent(ctx context.Context, event event) error {
+// sendEvent returns false and nil if the destination has refused event.
+func (s *sender) sendEvent(ctx context.Context, event event) (isAccepted bool, err error) {
 	body, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(event.body)
 	if err != nil {
-		return fmt.Errorf("encode event %s: %w", event.id, err)
+		return false, fmt.Errorf("encode event %s: %w", event.id, err)
 	}
-	for attempt := 0; ctx.Err() == nil; attempt++ {
-		status, retryAfter, err := s.post(ctx, event.id, body)
-		switch {
-		case err == nil && status >= http.StatusOK && status < http.StatusMultipleChoices:
-			s.metrics.deliveredCount.Inc()
-			return nil
-		case slices.Contains(refusalStatuses, status):
-			s.metrics.refusedCount.Inc()
-			s.logger.Error("a webhook has refused an event, which is not sent again", "event_id", event.id, "status", status)
-			return nil
-		case ctx.Err() != nil:
-			return ctx.Err()
-		case err == nil:
-			err = fmt.Errorf("the status is %d, expected 2xx", status)
-		}
-		s.metrics.failedCount.Inc()
-		s.failureLog.Do(func() {
-			s.logger.Warn("a request to a webhook has failed, and is repeated", "event_id", event.id, "error", err)
-		})
-		if attempt+1 == maxAttemptCount {
-			return fmt.Errorf("send event %s: %w", event.id, err)
-		}
-		contexttime.Sleep(ctx, max(firstRetryDelay<<attempt, retryAfter))
+	isAccepted, retryTime, failure := s.tryEvent(ctx, event.id, body, firstRetryDelay)
+	if failure == nil {
+		return isAccepted, nil
 	}
-	return ctx.Err()
+	if err := s.retrySlot.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer s.retrySlot.Release(1)
+	delay, outageStart, acceptedCount := firstRetryDelay, time.Now(), s.acceptedCount.Load()
+	for contexttime.Sleep(ctx, time.Until(retryTime)) {
+		if currentCount := s.acceptedCount.Load(); currentCount != acceptedCount {
+			delay, outageStart, acceptedCount = firstRetryDelay, time.Now(), currentCount
+		} else if delay *= 2; time.Since(outageStart) >= outageTimeout {
+			return false, fmt.Errorf("send event %s: %w", event.id, failure)
+		}
+		if isAccepted, retryTime, failure = s.tryEvent(ctx, event.id, body, delay); failure == nil {
+			return isAccepted, nil
+		}
+	}
+	return false, ctx.Err()
+}
+
+// tryEvent makes one request. failure is nil if the destination has accepted or refused it. Otherwise retryTime is after minDelay.
+func (s *sender) tryEvent(ctx context.Context, id string, body []byte, minDelay time.Duration) (isAccepted bool, retryTime time.Time, failure error) {
+	if ctx.Err() != nil {
+		return false, retryTime, ctx.Err()
+	}
+	status, retryAfter, err := s.post(ctx, id, body)
+	switch {
+	case err == nil && status >= http.StatusOK && status < http.StatusMultipleChoices:
+		s.metrics.deliveredCount.Inc()
+		s.acceptedCount.Add(1)
+		return true, retryTime, nil
+	case ctx.Err() != nil:
+		return false, retryTime, ctx.Err()
+	case err == nil:
+		err = fmt.Errorf("the status is %d, expected 2xx", status)
+	}
+	s.metrics.failedCount.Inc()
+	s.failureLog.Do(func() {
+		s.logger.Warn("a request to a webhook has failed, and is repeated", "event_id", id, "error", err)
+	})
+	if slices.Contains(refusalStatuses, status) {
+		return false, retryTime, nil
+	}
+	return false, time.Now().Add(max(minDelay, retryAfter)), err
 }
 
 // post returns errors without the URL, which may have a secret.
@@ -124,7 +163,15 @@ func (s *sender) post(ctx context.Context, id string, body []byte) (status int, 
 		return 0, 0, urlError.Err
 	}
 	defer response.Body.Close()
-	_, _ = io.CopyN(io.Discard, response.Body, maxResponseBytes)                // It lets the connection be reused.
-	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 32) // A date gives 0.
-	return response.StatusCode, min(time.Duration(seconds)*time.Second, maxRetryAfter), nil
+	_, _ = io.CopyN(io.Discard, response.Body, maxResponseBytes) // It lets the connection be reused.
+	return response.StatusCode, min(parseRetryAfter(response.Header.Get("Retry-After")), maxRetryAfter), nil
+}
+
+// parseRetryAfter returns 0 unless value is a number of seconds or a date.
+func parseRetryAfter(value string) time.Duration {
+	if date, err := http.ParseTime(value); err == nil {
+		return time.Until(date)
+	}
+	seconds, _ := strconv.ParseUint(value, 10, 32)
+	return time.Duration(seconds) * time.Second
 }

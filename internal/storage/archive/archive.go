@@ -72,6 +72,8 @@ type Config struct {
 	MinFreeBytes int64
 	// CompactsHistory lets the archive compact etcd, which it must not do to one that others use.
 	CompactsHistory bool
+	// WebhookCursorNames has the cursors that a restore must invalidate, whether or not the empty store has them yet.
+	WebhookCursorNames []string
 	// Interval is the time between two segments. The other periods of the background work are multiples of it.
 	Interval   time.Duration
 	Logger     *slog.Logger

@@ -343,12 +343,14 @@ func (r *restoreSession) flushRemainder(ctx context.Context) error {
 }
 
 func (r *restoreSession) finish(ctx context.Context) error {
-	response, err := r.store.Execute(ctx, kv.BulkWrite, clientv3.OpTxn(
-		[]clientv3.Cmp{kv.CompareValue(layout.FormatKey, r.format)},
-		append(newManifestPuts(r.head), clientv3.OpPut(layout.TagSpaceKey, r.tagSpace), clientv3.OpDelete(layout.TagCounterKey), clientv3.OpDelete(layout.TagSkipKey),
-			clientv3.OpPut(layout.BackupHistoryKey, r.backupHistory), clientv3.OpPut(layout.FormatKey, layout.FormatVersion)),
-		[]clientv3.Op{clientv3.OpGet(layout.TagSpaceKey)},
-	))
+	r.head.RestoredEndPosition = r.head.GetEndPosition()
+	writes := append(newManifestPuts(r.head), clientv3.OpPut(layout.TagSpaceKey, r.tagSpace), clientv3.OpDelete(layout.TagCounterKey), clientv3.OpDelete(layout.TagSkipKey),
+		clientv3.OpPut(layout.BackupHistoryKey, r.backupHistory), clientv3.OpPut(layout.FormatKey, layout.FormatVersion))
+	for _, name := range r.config.WebhookCursorNames {
+		writes = append(writes, clientv3.OpPut(layout.WebhookPrefix+name, layout.RestoredWebhookCursor))
+	}
+	response, err := r.store.Execute(ctx, kv.BulkWrite,
+		clientv3.OpTxn([]clientv3.Cmp{kv.CompareValue(layout.FormatKey, r.format)}, writes, []clientv3.Op{clientv3.OpGet(layout.TagSpaceKey)}))
 	if err == nil && !response.Succeeded && string(kv.GetValue(response.Responses[0])) != r.tagSpace {
 		return errRestoreReplaced
 	}

@@ -530,8 +530,10 @@ type ArchiveHead struct {
 	StartTime *int64 `protobuf:"varint,12,opt,name=start_time,json=startTime,proto3,oneof" json:"start_time,omitempty"`
 	// The other archives whose traces source_archive_id had taken over.
 	EarlierArchiveIds []uint64 `protobuf:"fixed64,13,rep,packed,name=earlier_archive_ids,json=earlierArchiveIds,proto3" json:"earlier_archive_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The end_position when the restore finished.
+	RestoredEndPosition uint64 `protobuf:"varint,14,opt,name=restored_end_position,json=restoredEndPosition,proto3" json:"restored_end_position,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ArchiveHead) Reset() {
@@ -653,6 +655,13 @@ func (x *ArchiveHead) GetEarlierArchiveIds() []uint64 {
 		return x.EarlierArchiveIds
 	}
 	return nil
+}
+
+func (x *ArchiveHead) GetRestoredEndPosition() uint64 {
+	if x != nil {
+		return x.RestoredEndPosition
+	}
+	return 0
 }
 
 // ArchiveNode is what a controller reports to the others, every few seconds.
@@ -1303,7 +1312,7 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"\rrecord_counts\x18\x01 \x03(\rR\frecordCounts\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12-\n" +
 	"\x12uncompressed_sizes\x18\x03 \x03(\rR\x11uncompressedSizes\x12\x1c\n" +
-	"\tchecksums\x18\x04 \x03(\x06R\tchecksums\"\x83\x04\n" +
+	"\tchecksums\x18\x04 \x03(\x06R\tchecksums\"\xb7\x04\n" +
 	"\vArchiveHead\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12%\n" +
@@ -1321,7 +1330,8 @@ const file_hoptrace_v1_archive_proto_rawDesc = "" +
 	"bucketUrls\x12\"\n" +
 	"\n" +
 	"start_time\x18\f \x01(\x03H\x00R\tstartTime\x88\x01\x01\x12.\n" +
-	"\x13earlier_archive_ids\x18\r \x03(\x06R\x11earlierArchiveIdsB\r\n" +
+	"\x13earlier_archive_ids\x18\r \x03(\x06R\x11earlierArchiveIds\x122\n" +
+	"\x15restored_end_position\x18\x0e \x01(\x04R\x13restoredEndPositionB\r\n" +
 	"\v_start_time\"\xb5\x05\n" +
 	"\vArchiveNode\x12\x1d\n" +
 	"\n" +

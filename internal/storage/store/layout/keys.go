@@ -17,6 +17,9 @@ const (
 	RestoringFormatPrefix = "restoring "
 )
 
+// RestoredWebhookCursor says that a webhook has not yet been told of the latest restore.
+const RestoredWebhookCursor = "restored"
+
 // The key layout. Numbers are big-endian. TAG is the complement of a tag, so that the newest trace sorts first.
 // Each value is followed by its checksum; see ChecksumSize.
 const (
@@ -46,8 +49,10 @@ const (
 	SessionSecretKey = "hoptrace/session-secret"
 	// + shard: the IDs of signed-out sessions in ascending order, 8 bytes each. No backup has them.
 	SignOutPrefix = "hoptrace/sign-outs/"
-	// + webhook name + "/" + event type: a resume token, or pb.StoredIncidentCursor. No backup has them.
+	// + webhook name + "/" + event type: a resume token, RestoredWebhookCursor, or pb.StoredIncidentCursor. No backup has them.
 	WebhookPrefix = "hoptrace/webhook/"
+	// + the same: hashes of delivered events after that cursor, 8 bytes each. No backup has them.
+	WebhookProgressPrefix = "hoptrace/webhook-progress/"
 	// + switch ID: pb.Enrolment. A restore replaces these keys too.
 	EnrolmentPrefix = "hoptrace/enrolment/"
 
@@ -98,7 +103,7 @@ type KeyValue struct{ Key, Value string }
 // EncodeUint64 returns value in big-endian order.
 func EncodeUint64(value uint64) string { return string(binary.BigEndian.AppendUint64(nil, value)) }
 
-// EncodeIDs returns the value of RestoreAttemptsKey, BackupHistoryKey or a key under SignOutPrefix.
+// EncodeIDs returns the value of RestoreAttemptsKey, BackupHistoryKey, or a key under SignOutPrefix or WebhookProgressPrefix.
 func EncodeIDs(ids []uint64) string {
 	var encoded []byte
 	for _, id := range ids {
