@@ -267,6 +267,17 @@ components:
             - string
           title: end
           format: int64
+        unanswered:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.Interval'
+          title: unanswered
+          description: |-
+            The times between two answers at the address in which an echo to it had none, oldest first. Any switch may have had the
+             address then. An agent of 0.4.0 does not set lists_unanswered.
+        lists_unanswered:
+          type: boolean
+          title: lists_unanswered
       title: AddressPeriod
       additionalProperties: false
       description: |-
@@ -1704,6 +1715,12 @@ components:
             type: string
           title: unlisted_switch_ids
           description: 'From format_version 6 on, with a Destination: the switches at which packets ended or to which they were last sent, and that the inventory does not list for the flow.'
+        sent_tunnels:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.SentTunnel'
+          title: sent_tunnels
+          description: 'From format_version 6 on: each way in which packets that vanished on a link were sent.'
       title: Evidence
       additionalProperties: false
       description: |-
@@ -2166,6 +2183,10 @@ components:
           type: boolean
           title: may_discard_probes
           description: 'In a trace with probes: the hop''s latest status lacks accepts_probe_protocol.'
+        is_reception_unknown:
+          type: boolean
+          title: is_reception_unknown
+          description: The hop's latest status lacks states_reception.
       title: HopEvidence
       additionalProperties: false
       description: HopEvidence is the latest state of a switch that the collector subscribed to.
@@ -3083,6 +3104,10 @@ components:
           type: string
           title: interface_name
           description: The interface whose driver accepted the packet. For a bond it is the member.
+        destination_port:
+          type: integer
+          title: destination_port
+          description: The UDP destination port. Evidence has it in sent_tunnels instead.
       title: OuterHeader
       additionalProperties: false
       description: OuterHeader is how a switch sent a tunnel packet into the underlay. An empty or zero field is unknown.
@@ -3316,6 +3341,24 @@ components:
       title: Range
       additionalProperties: false
       description: Range is the numbers from first to first + count - 1.
+    hoptrace.v1.Reception:
+      type: object
+      properties:
+        ports:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.WatchedPort'
+          title: ports
+          description: If there are none, the hooks recognize each encapsulation on every UDP port.
+        senders:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.WatchedSender'
+          title: senders
+          description: The peers that the trace's records, receive counters and fingerprint queries have named.
+      title: Reception
+      additionalProperties: false
+      description: Reception states which tunnel packets the hooks of a switch see. Its silence proves nothing about any other.
     hoptrace.v1.RecordBatch:
       type: object
       properties:
@@ -3719,6 +3762,31 @@ components:
           $ref: '#/components/schemas/hoptrace.v1.MatchCounts'
       title: SamplerStatus
       additionalProperties: false
+    hoptrace.v1.SentTunnel:
+      type: object
+      properties:
+        sender_switch_id:
+          type: string
+          title: sender_switch_id
+        receiver_switch_id:
+          type: string
+          title: receiver_switch_id
+        link:
+          title: link
+          $ref: '#/components/schemas/hoptrace.v1.Link'
+        source_address:
+          type: string
+          title: source_address
+        destination_port:
+          type: integer
+          title: destination_port
+        is_source_recognized:
+          type: boolean
+          title: is_source_recognized
+          description: The receiver has attributed another packet with source_address to the sender. The underlay may translate that address.
+      title: SentTunnel
+      additionalProperties: false
+      description: SentTunnel is the outer header of packets that vanished on a link. An empty or zero field is unknown.
     hoptrace.v1.SignedMessage:
       type: object
       properties:
@@ -4471,6 +4539,37 @@ components:
       title: WatchedEntry
       additionalProperties: false
       description: WatchedEntry is a port at which a flow was watched, with the destination address or prefix that its packets had to have there.
+    hoptrace.v1.WatchedPort:
+      type: object
+      properties:
+        udp_port:
+          type: integer
+          title: udp_port
+        link:
+          title: link
+          $ref: '#/components/schemas/hoptrace.v1.Link'
+      title: WatchedPort
+      additionalProperties: false
+    hoptrace.v1.WatchedSender:
+      type: object
+      properties:
+        peer:
+          type: string
+          title: peer
+        addresses:
+          type: array
+          items:
+            type: string
+          title: addresses
+        since:
+          type:
+            - integer
+            - string
+          title: since
+          format: int64
+      title: WatchedSender
+      additionalProperties: false
+      description: WatchedSender has the outer source addresses that the switch has attributed to peer from since until the watermark.
     hoptrace.v1.Watermark:
       type: object
       properties:
@@ -4560,6 +4659,10 @@ components:
           type: boolean
           title: requires_keys
           description: As in HopStatus. A collector does not store it.
+        reception:
+          title: reception
+          description: See HopStatus.states_reception.
+          $ref: '#/components/schemas/hoptrace.v1.Reception'
       title: Watermark
       additionalProperties: false
       description: |-

@@ -107,6 +107,12 @@ const (
 	ExpectedExits
 	// ObservedCauses: A cause, a delay or a number in the wording is of the packets that its sentence names.
 	ObservedCauses
+	// ReceptionStated: A link's receiver and its standbys must state that they watched the tunnel on which the packets were sent.
+	ReceptionStated
+	// StandbysObserved: A standby on the path meets the premises of any other, and an unanswered echo excludes none.
+	StandbysObserved
+	// FloodedEntries: A gateway that discards packets which another gateway gets too may have had only flooded copies.
+	FloodedEntries
 )
 
 // formatRanges has the first and the last format of each rule.
@@ -155,6 +161,10 @@ var formatRanges = [...]struct{ first, last uint32 }{
 
 	ExpectedExits:  {6, FormatVersion},
 	ObservedCauses: {6, FormatVersion},
+
+	ReceptionStated:  {6, FormatVersion},
+	StandbysObserved: {6, FormatVersion},
+	FloodedEntries:   {6, FormatVersion},
 }
 
 // AppliesTo reports whether evidence with formatVersion is judged with r.

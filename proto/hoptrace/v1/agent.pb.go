@@ -1435,8 +1435,10 @@ type HopStatus struct {
 	DeliveryCount uint32 `protobuf:"varint,132,opt,name=delivery_count,json=deliveryCount,proto3" json:"delivery_count,omitempty"`
 	// The highest CommittedGrants.grant_count that the epoch has verified. It is present if the agent takes only signed grants.
 	VerifiedGrantCount *uint32 `protobuf:"varint,70,opt,name=verified_grant_count,json=verifiedGrantCount,proto3,oneof" json:"verified_grant_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Each watermark has a reception, unless the hooks see every tunnel packet that reaches the switch and know its sender.
+	StatesReception bool `protobuf:"varint,460,opt,name=states_reception,json=statesReception,proto3" json:"states_reception,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HopStatus) Reset() {
@@ -1789,6 +1791,13 @@ func (x *HopStatus) GetVerifiedGrantCount() uint32 {
 		return *x.VerifiedGrantCount
 	}
 	return 0
+}
+
+func (x *HopStatus) GetStatesReception() bool {
+	if x != nil {
+		return x.StatesReception
+	}
+	return false
 }
 
 type Departure struct {
@@ -2348,7 +2357,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\xdb\x0f\n" +
+	"\x14_stored_record_count\"\x87\x10\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -2405,7 +2414,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"departures\x18\x17 \x03(\v2\x16.hoptrace.v1.DepartureR\n" +
 	"departures\x12&\n" +
 	"\x0edelivery_count\x18\x84\x01 \x01(\rR\rdeliveryCount\x125\n" +
-	"\x14verified_grant_count\x18F \x01(\rH\x00R\x12verifiedGrantCount\x88\x01\x01B\x17\n" +
+	"\x14verified_grant_count\x18F \x01(\rH\x00R\x12verifiedGrantCount\x88\x01\x01\x12*\n" +
+	"\x10states_reception\x18\xcc\x03 \x01(\bR\x0fstatesReceptionB\x17\n" +
 	"\x15_verified_grant_countJ\x04\bZ\x10[\"\x80\x02\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12,\n" +

@@ -970,8 +970,10 @@ type AgentDirectory struct {
 	// The message has only the switches that have changed since the directory that the collector holds. id is that of the result.
 	IsPartial        bool     `protobuf:"varint,181,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	RemovedSwitchIds []string `protobuf:"bytes,182,rep,name=removed_switch_ids,json=removedSwitchIds,proto3" json:"removed_switch_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The failover_group of each switch of addresses that has one.
+	FailoverGroups map[string]string `protobuf:"bytes,460,rep,name=failover_groups,json=failoverGroups,proto3" json:"failover_groups,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AgentDirectory) Reset() {
@@ -1035,6 +1037,13 @@ func (x *AgentDirectory) GetIsPartial() bool {
 func (x *AgentDirectory) GetRemovedSwitchIds() []string {
 	if x != nil {
 		return x.RemovedSwitchIds
+	}
+	return nil
+}
+
+func (x *AgentDirectory) GetFailoverGroups() map[string]string {
+	if x != nil {
+		return x.FailoverGroups
 	}
 	return nil
 }
@@ -1558,19 +1567,23 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12/\n" +
 	"\x05owner\x18\x03 \x01(\x0e2\x19.hoptrace.v1.AddressOwnerR\x05owner\x12$\n" +
-	"\ris_translated\x18\xb8\x03 \x01(\bR\fisTranslated\"\xf0\x02\n" +
+	"\ris_translated\x18\xb8\x03 \x01(\bR\fisTranslated\"\x8e\x04\n" +
 	"\x0eAgentDirectory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12H\n" +
 	"\taddresses\x18\x02 \x03(\v2*.hoptrace.v1.AgentDirectory.AddressesEntryR\taddresses\x12=\n" +
 	"\x05zones\x18\xb4\x01 \x03(\v2&.hoptrace.v1.AgentDirectory.ZonesEntryR\x05zones\x12\x1e\n" +
 	"\n" +
 	"is_partial\x18\xb5\x01 \x01(\bR\tisPartial\x12-\n" +
-	"\x12removed_switch_ids\x18\xb6\x01 \x03(\tR\x10removedSwitchIds\x1a<\n" +
+	"\x12removed_switch_ids\x18\xb6\x01 \x03(\tR\x10removedSwitchIds\x12Y\n" +
+	"\x0ffailover_groups\x18\xcc\x03 \x03(\v2/.hoptrace.v1.AgentDirectory.FailoverGroupsEntryR\x0efailoverGroups\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a8\n" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aA\n" +
+	"\x13FailoverGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa9\x01\n" +
 	"\fSwitchReport\x121\n" +
@@ -1631,7 +1644,7 @@ func file_hoptrace_v1_commit_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_commit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hoptrace_v1_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_hoptrace_v1_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_hoptrace_v1_commit_proto_goTypes = []any{
 	(AddressOwner)(0),           // 0: hoptrace.v1.AddressOwner
 	(*CollectorReport)(nil),     // 1: hoptrace.v1.CollectorReport
@@ -1656,13 +1669,14 @@ var file_hoptrace_v1_commit_proto_goTypes = []any{
 	nil,                         // 20: hoptrace.v1.Tick.ControllerAddressesEntry
 	nil,                         // 21: hoptrace.v1.AgentDirectory.AddressesEntry
 	nil,                         // 22: hoptrace.v1.AgentDirectory.ZonesEntry
-	(*CollectorStatus)(nil),     // 23: hoptrace.v1.CollectorStatus
-	(*Interval)(nil),            // 24: hoptrace.v1.Interval
-	(*TraceState)(nil),          // 25: hoptrace.v1.TraceState
-	(*SignedMessage)(nil),       // 26: hoptrace.v1.SignedMessage
+	nil,                         // 23: hoptrace.v1.AgentDirectory.FailoverGroupsEntry
+	(*CollectorStatus)(nil),     // 24: hoptrace.v1.CollectorStatus
+	(*Interval)(nil),            // 25: hoptrace.v1.Interval
+	(*TraceState)(nil),          // 26: hoptrace.v1.TraceState
+	(*SignedMessage)(nil),       // 27: hoptrace.v1.SignedMessage
 }
 var file_hoptrace_v1_commit_proto_depIdxs = []int32{
-	23, // 0: hoptrace.v1.CollectorReport.status:type_name -> hoptrace.v1.CollectorStatus
+	24, // 0: hoptrace.v1.CollectorReport.status:type_name -> hoptrace.v1.CollectorStatus
 	2,  // 1: hoptrace.v1.CollectorReport.assignment_request:type_name -> hoptrace.v1.AssignmentRequest
 	4,  // 2: hoptrace.v1.CollectorReport.commits:type_name -> hoptrace.v1.Commit
 	14, // 3: hoptrace.v1.CollectorReport.switches:type_name -> hoptrace.v1.SwitchReport
@@ -1676,26 +1690,27 @@ var file_hoptrace_v1_commit_proto_depIdxs = []int32{
 	11, // 11: hoptrace.v1.ControllerMessage.owner_lookups:type_name -> hoptrace.v1.OwnerLookup
 	13, // 12: hoptrace.v1.ControllerMessage.directory:type_name -> hoptrace.v1.AgentDirectory
 	17, // 13: hoptrace.v1.ControllerMessage.outages:type_name -> hoptrace.v1.OutageList
-	24, // 14: hoptrace.v1.ControllerMessage.served_periods:type_name -> hoptrace.v1.Interval
+	25, // 14: hoptrace.v1.ControllerMessage.served_periods:type_name -> hoptrace.v1.Interval
 	20, // 15: hoptrace.v1.Tick.controller_addresses:type_name -> hoptrace.v1.Tick.ControllerAddressesEntry
-	25, // 16: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
-	26, // 17: hoptrace.v1.Assignment.committed_grants:type_name -> hoptrace.v1.SignedMessage
+	26, // 16: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
+	27, // 17: hoptrace.v1.Assignment.committed_grants:type_name -> hoptrace.v1.SignedMessage
 	12, // 18: hoptrace.v1.OwnerLookup.entries:type_name -> hoptrace.v1.PortAddress
 	0,  // 19: hoptrace.v1.PortAddress.owner:type_name -> hoptrace.v1.AddressOwner
 	21, // 20: hoptrace.v1.AgentDirectory.addresses:type_name -> hoptrace.v1.AgentDirectory.AddressesEntry
 	22, // 21: hoptrace.v1.AgentDirectory.zones:type_name -> hoptrace.v1.AgentDirectory.ZonesEntry
-	15, // 22: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
-	16, // 23: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
-	14, // 24: hoptrace.v1.SwitchReport.zones:type_name -> hoptrace.v1.SwitchReport
-	18, // 25: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
-	18, // 26: hoptrace.v1.OutageList.zones:type_name -> hoptrace.v1.SwitchOutage
-	23, // 27: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
-	23, // 28: hoptrace.v1.ControllerHeartbeat.starved_collectors:type_name -> hoptrace.v1.CollectorStatus
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	23, // 22: hoptrace.v1.AgentDirectory.failover_groups:type_name -> hoptrace.v1.AgentDirectory.FailoverGroupsEntry
+	15, // 23: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
+	16, // 24: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
+	14, // 25: hoptrace.v1.SwitchReport.zones:type_name -> hoptrace.v1.SwitchReport
+	18, // 26: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
+	18, // 27: hoptrace.v1.OutageList.zones:type_name -> hoptrace.v1.SwitchOutage
+	24, // 28: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
+	24, // 29: hoptrace.v1.ControllerHeartbeat.starved_collectors:type_name -> hoptrace.v1.CollectorStatus
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_commit_proto_init() }
@@ -1714,7 +1729,7 @@ func file_hoptrace_v1_commit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_commit_proto_rawDesc), len(file_hoptrace_v1_commit_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -383,8 +383,10 @@ type Evidence struct {
 	LinkHeaders []*LinkHeaders `protobuf:"bytes,350,rep,name=link_headers,json=linkHeaders,proto3" json:"link_headers,omitempty"`
 	// From format_version 6 on, with a Destination: the switches at which packets ended or to which they were last sent, and that the inventory does not list for the flow.
 	UnlistedSwitchIds []string `protobuf:"bytes,440,rep,name=unlisted_switch_ids,json=unlistedSwitchIds,proto3" json:"unlisted_switch_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From format_version 6 on: each way in which packets that vanished on a link were sent.
+	SentTunnels   []*SentTunnel `protobuf:"bytes,460,rep,name=sent_tunnels,json=sentTunnels,proto3" json:"sent_tunnels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
@@ -697,6 +699,99 @@ func (x *Evidence) GetUnlistedSwitchIds() []string {
 	return nil
 }
 
+func (x *Evidence) GetSentTunnels() []*SentTunnel {
+	if x != nil {
+		return x.SentTunnels
+	}
+	return nil
+}
+
+// SentTunnel is the outer header of packets that vanished on a link. An empty or zero field is unknown.
+type SentTunnel struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	SenderSwitchId   string                 `protobuf:"bytes,1,opt,name=sender_switch_id,json=senderSwitchId,proto3" json:"sender_switch_id,omitempty"`
+	ReceiverSwitchId string                 `protobuf:"bytes,2,opt,name=receiver_switch_id,json=receiverSwitchId,proto3" json:"receiver_switch_id,omitempty"`
+	Link             Link                   `protobuf:"varint,3,opt,name=link,proto3,enum=hoptrace.v1.Link" json:"link,omitempty"`
+	SourceAddress    string                 `protobuf:"bytes,4,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
+	DestinationPort  uint32                 `protobuf:"varint,5,opt,name=destination_port,json=destinationPort,proto3" json:"destination_port,omitempty"`
+	// The receiver has attributed another packet with source_address to the sender. The underlay may translate that address.
+	IsSourceRecognized bool `protobuf:"varint,6,opt,name=is_source_recognized,json=isSourceRecognized,proto3" json:"is_source_recognized,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *SentTunnel) Reset() {
+	*x = SentTunnel{}
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SentTunnel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SentTunnel) ProtoMessage() {}
+
+func (x *SentTunnel) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SentTunnel.ProtoReflect.Descriptor instead.
+func (*SentTunnel) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SentTunnel) GetSenderSwitchId() string {
+	if x != nil {
+		return x.SenderSwitchId
+	}
+	return ""
+}
+
+func (x *SentTunnel) GetReceiverSwitchId() string {
+	if x != nil {
+		return x.ReceiverSwitchId
+	}
+	return ""
+}
+
+func (x *SentTunnel) GetLink() Link {
+	if x != nil {
+		return x.Link
+	}
+	return Link_link_unspecified
+}
+
+func (x *SentTunnel) GetSourceAddress() string {
+	if x != nil {
+		return x.SourceAddress
+	}
+	return ""
+}
+
+func (x *SentTunnel) GetDestinationPort() uint32 {
+	if x != nil {
+		return x.DestinationPort
+	}
+	return 0
+}
+
+func (x *SentTunnel) GetIsSourceRecognized() bool {
+	if x != nil {
+		return x.IsSourceRecognized
+	}
+	return false
+}
+
 // MarkedFlow is a part of a wildcard, with the packets that were marked in it.
 type MarkedFlow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -710,7 +805,7 @@ type MarkedFlow struct {
 
 func (x *MarkedFlow) Reset() {
 	*x = MarkedFlow{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +817,7 @@ func (x *MarkedFlow) String() string {
 func (*MarkedFlow) ProtoMessage() {}
 
 func (x *MarkedFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[1]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +830,7 @@ func (x *MarkedFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkedFlow.ProtoReflect.Descriptor instead.
 func (*MarkedFlow) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{1}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MarkedFlow) GetFlow() *Flow {
@@ -771,7 +866,7 @@ type UnmarkedLoss struct {
 
 func (x *UnmarkedLoss) Reset() {
 	*x = UnmarkedLoss{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +878,7 @@ func (x *UnmarkedLoss) String() string {
 func (*UnmarkedLoss) ProtoMessage() {}
 
 func (x *UnmarkedLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[2]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +891,7 @@ func (x *UnmarkedLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnmarkedLoss.ProtoReflect.Descriptor instead.
 func (*UnmarkedLoss) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{2}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UnmarkedLoss) GetBalanceIndex() uint32 {
@@ -846,7 +941,7 @@ type FingerprintMatch struct {
 
 func (x *FingerprintMatch) Reset() {
 	*x = FingerprintMatch{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +953,7 @@ func (x *FingerprintMatch) String() string {
 func (*FingerprintMatch) ProtoMessage() {}
 
 func (x *FingerprintMatch) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[3]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +966,7 @@ func (x *FingerprintMatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FingerprintMatch.ProtoReflect.Descriptor instead.
 func (*FingerprintMatch) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{3}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FingerprintMatch) GetSwitchId() string {
@@ -906,7 +1001,7 @@ type MarginPause struct {
 
 func (x *MarginPause) Reset() {
 	*x = MarginPause{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1013,7 @@ func (x *MarginPause) String() string {
 func (*MarginPause) ProtoMessage() {}
 
 func (x *MarginPause) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[4]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1026,7 @@ func (x *MarginPause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarginPause.ProtoReflect.Descriptor instead.
 func (*MarginPause) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{4}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MarginPause) GetOriginIndex() uint32 {
@@ -963,7 +1058,7 @@ type WildcardCoverage struct {
 
 func (x *WildcardCoverage) Reset() {
 	*x = WildcardCoverage{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1070,7 @@ func (x *WildcardCoverage) String() string {
 func (*WildcardCoverage) ProtoMessage() {}
 
 func (x *WildcardCoverage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[5]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1083,7 @@ func (x *WildcardCoverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WildcardCoverage.ProtoReflect.Descriptor instead.
 func (*WildcardCoverage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{5}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WildcardCoverage) GetDirection() Direction {
@@ -1030,7 +1125,7 @@ type Destination struct {
 
 func (x *Destination) Reset() {
 	*x = Destination{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1137,7 @@ func (x *Destination) String() string {
 func (*Destination) ProtoMessage() {}
 
 func (x *Destination) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[6]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1150,7 @@ func (x *Destination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destination.ProtoReflect.Descriptor instead.
 func (*Destination) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{6}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Destination) GetDirection() Direction {
@@ -1126,7 +1221,7 @@ type ReplyCoverage struct {
 
 func (x *ReplyCoverage) Reset() {
 	*x = ReplyCoverage{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1233,7 @@ func (x *ReplyCoverage) String() string {
 func (*ReplyCoverage) ProtoMessage() {}
 
 func (x *ReplyCoverage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1246,7 @@ func (x *ReplyCoverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyCoverage.ProtoReflect.Descriptor instead.
 func (*ReplyCoverage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplyCoverage) GetWatchedDeliveryCounts() []uint32 {
@@ -1255,7 +1350,7 @@ type CountBalance struct {
 
 func (x *CountBalance) Reset() {
 	*x = CountBalance{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1362,7 @@ func (x *CountBalance) String() string {
 func (*CountBalance) ProtoMessage() {}
 
 func (x *CountBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1375,7 @@ func (x *CountBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountBalance.ProtoReflect.Descriptor instead.
 func (*CountBalance) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CountBalance) GetDirection() Direction {
@@ -1418,7 +1513,7 @@ type MarkPeriod struct {
 
 func (x *MarkPeriod) Reset() {
 	*x = MarkPeriod{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1525,7 @@ func (x *MarkPeriod) String() string {
 func (*MarkPeriod) ProtoMessage() {}
 
 func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1538,7 @@ func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkPeriod.ProtoReflect.Descriptor instead.
 func (*MarkPeriod) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MarkPeriod) GetDirection() Direction {
@@ -1508,7 +1603,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1615,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1628,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Origin) GetDirection() Direction {
@@ -1632,7 +1727,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1739,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1752,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Grant) GetOriginIndex() uint32 {
@@ -1718,13 +1813,15 @@ type HopEvidence struct {
 	IsCollectorFailure bool `protobuf:"varint,40,opt,name=is_collector_failure,json=isCollectorFailure,proto3" json:"is_collector_failure,omitempty"`
 	// In a trace with probes: the hop's latest status lacks accepts_probe_protocol.
 	MayDiscardProbes bool `protobuf:"varint,16,opt,name=may_discard_probes,json=mayDiscardProbes,proto3" json:"may_discard_probes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The hop's latest status lacks states_reception.
+	IsReceptionUnknown bool `protobuf:"varint,460,opt,name=is_reception_unknown,json=isReceptionUnknown,proto3" json:"is_reception_unknown,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HopEvidence) Reset() {
 	*x = HopEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1833,7 @@ func (x *HopEvidence) String() string {
 func (*HopEvidence) ProtoMessage() {}
 
 func (x *HopEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1846,7 @@ func (x *HopEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEvidence.ProtoReflect.Descriptor instead.
 func (*HopEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HopEvidence) GetSwitchId() string {
@@ -1836,6 +1933,13 @@ func (x *HopEvidence) GetMayDiscardProbes() bool {
 	return false
 }
 
+func (x *HopEvidence) GetIsReceptionUnknown() bool {
+	if x != nil {
+		return x.IsReceptionUnknown
+	}
+	return false
+}
+
 // EpochEvidence is what one hop reported in one epoch.
 type EpochEvidence struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1875,7 +1979,7 @@ type EpochEvidence struct {
 
 func (x *EpochEvidence) Reset() {
 	*x = EpochEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1991,7 @@ func (x *EpochEvidence) String() string {
 func (*EpochEvidence) ProtoMessage() {}
 
 func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2004,7 @@ func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEvidence.ProtoReflect.Descriptor instead.
 func (*EpochEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EpochEvidence) GetSwitchId() string {
@@ -2045,7 +2149,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2161,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2174,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClockSample) GetRequestTime() int64 {
@@ -2114,7 +2218,7 @@ type Trail struct {
 
 func (x *Trail) Reset() {
 	*x = Trail{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2230,7 @@ func (x *Trail) String() string {
 func (*Trail) ProtoMessage() {}
 
 func (x *Trail) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2243,7 @@ func (x *Trail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trail.ProtoReflect.Descriptor instead.
 func (*Trail) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Trail) GetPacketIds() []byte {
@@ -2204,7 +2308,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2320,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2333,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Step) GetEpochIndex() uint32 {
@@ -2397,7 +2501,7 @@ type SlowLink struct {
 
 func (x *SlowLink) Reset() {
 	*x = SlowLink{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2513,7 @@ func (x *SlowLink) String() string {
 func (*SlowLink) ProtoMessage() {}
 
 func (x *SlowLink) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2526,7 @@ func (x *SlowLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowLink.ProtoReflect.Descriptor instead.
 func (*SlowLink) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SlowLink) GetFromSwitchId() string {
@@ -2450,7 +2554,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\x1a\x1ahoptrace/v1/underlay.proto\"\xf0\x0e\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\x1a\x1ahoptrace/v1/underlay.proto\"\xad\x0f\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x1d\n" +
@@ -2496,7 +2600,16 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x0funmarked_losses\x18\xfa\x01 \x03(\v2\x19.hoptrace.v1.UnmarkedLossR\x0eunmarkedLosses\x12;\n" +
 	"\fmarked_flows\x18\xf2\x02 \x03(\v2\x17.hoptrace.v1.MarkedFlowR\vmarkedFlows\x12<\n" +
 	"\flink_headers\x18\xde\x02 \x03(\v2\x18.hoptrace.v1.LinkHeadersR\vlinkHeaders\x12/\n" +
-	"\x13unlisted_switch_ids\x18\xb8\x03 \x03(\tR\x11unlistedSwitchIdsJ\x04\b\x15\x10\x16\"R\n" +
+	"\x13unlisted_switch_ids\x18\xb8\x03 \x03(\tR\x11unlistedSwitchIds\x12;\n" +
+	"\fsent_tunnels\x18\xcc\x03 \x03(\v2\x17.hoptrace.v1.SentTunnelR\vsentTunnelsJ\x04\b\x15\x10\x16\"\x8f\x02\n" +
+	"\n" +
+	"SentTunnel\x12(\n" +
+	"\x10sender_switch_id\x18\x01 \x01(\tR\x0esenderSwitchId\x12,\n" +
+	"\x12receiver_switch_id\x18\x02 \x01(\tR\x10receiverSwitchId\x12%\n" +
+	"\x04link\x18\x03 \x01(\x0e2\x11.hoptrace.v1.LinkR\x04link\x12%\n" +
+	"\x0esource_address\x18\x04 \x01(\tR\rsourceAddress\x12)\n" +
+	"\x10destination_port\x18\x05 \x01(\rR\x0fdestinationPort\x120\n" +
+	"\x14is_source_recognized\x18\x06 \x01(\bR\x12isSourceRecognized\"R\n" +
 	"\n" +
 	"MarkedFlow\x12%\n" +
 	"\x04flow\x18\x01 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\x12\x1d\n" +
@@ -2585,7 +2698,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"packet_ids\x18\x03 \x01(\v2\x12.hoptrace.v1.RangeR\tpacketIds\x12!\n" +
 	"\fis_discovery\x18\x04 \x01(\bR\visDiscovery\x12%\n" +
-	"\x0eis_provisional\x18\x05 \x01(\bR\risProvisional\"\xfe\x03\n" +
+	"\x0eis_provisional\x18\x05 \x01(\bR\risProvisional\"\xb1\x04\n" +
 	"\vHopEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -2599,7 +2712,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"idle_until\x18\t \x01(\x03H\x00R\tidleUntil\x88\x01\x01\x12.\n" +
 	"\x13failover_group_mask\x18\x0f \x01(\rR\x11failoverGroupMask\x120\n" +
 	"\x14is_collector_failure\x18( \x01(\bR\x12isCollectorFailure\x12,\n" +
-	"\x12may_discard_probes\x18\x10 \x01(\bR\x10mayDiscardProbesB\r\n" +
+	"\x12may_discard_probes\x18\x10 \x01(\bR\x10mayDiscardProbes\x121\n" +
+	"\x14is_reception_unknown\x18\xcc\x03 \x01(\bR\x12isReceptionUnknownB\r\n" +
 	"\v_idle_until\"\xd3\x06\n" +
 	"\rEpochEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
@@ -2732,93 +2846,97 @@ func file_hoptrace_v1_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_hoptrace_v1_evidence_proto_goTypes = []any{
 	(CountScope)(0),          // 0: hoptrace.v1.CountScope
 	(MarkCheck)(0),           // 1: hoptrace.v1.MarkCheck
 	(EndCause)(0),            // 2: hoptrace.v1.EndCause
 	(Direction)(0),           // 3: hoptrace.v1.Direction
 	(*Evidence)(nil),         // 4: hoptrace.v1.Evidence
-	(*MarkedFlow)(nil),       // 5: hoptrace.v1.MarkedFlow
-	(*UnmarkedLoss)(nil),     // 6: hoptrace.v1.UnmarkedLoss
-	(*FingerprintMatch)(nil), // 7: hoptrace.v1.FingerprintMatch
-	(*MarginPause)(nil),      // 8: hoptrace.v1.MarginPause
-	(*WildcardCoverage)(nil), // 9: hoptrace.v1.WildcardCoverage
-	(*Destination)(nil),      // 10: hoptrace.v1.Destination
-	(*ReplyCoverage)(nil),    // 11: hoptrace.v1.ReplyCoverage
-	(*CountBalance)(nil),     // 12: hoptrace.v1.CountBalance
-	(*MarkPeriod)(nil),       // 13: hoptrace.v1.MarkPeriod
-	(*Origin)(nil),           // 14: hoptrace.v1.Origin
-	(*Grant)(nil),            // 15: hoptrace.v1.Grant
-	(*HopEvidence)(nil),      // 16: hoptrace.v1.HopEvidence
-	(*EpochEvidence)(nil),    // 17: hoptrace.v1.EpochEvidence
-	(*ClockSample)(nil),      // 18: hoptrace.v1.ClockSample
-	(*Trail)(nil),            // 19: hoptrace.v1.Trail
-	(*Step)(nil),             // 20: hoptrace.v1.Step
-	(*SlowLink)(nil),         // 21: hoptrace.v1.SlowLink
-	(*Event)(nil),            // 22: hoptrace.v1.Event
-	(*NetworkFlow)(nil),      // 23: hoptrace.v1.NetworkFlow
-	(*Interval)(nil),         // 24: hoptrace.v1.Interval
-	(*LinkHeaders)(nil),      // 25: hoptrace.v1.LinkHeaders
-	(*Flow)(nil),             // 26: hoptrace.v1.Flow
-	(*Drop)(nil),             // 27: hoptrace.v1.Drop
-	(*Range)(nil),            // 28: hoptrace.v1.Range
-	(*PacketFilter)(nil),     // 29: hoptrace.v1.PacketFilter
-	(ArmState)(0),            // 30: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),    // 31: hoptrace.v1.SamplerStatus
-	(*Watermark)(nil),        // 32: hoptrace.v1.Watermark
-	(*Gap)(nil),              // 33: hoptrace.v1.Gap
-	(*CounterReading)(nil),   // 34: hoptrace.v1.CounterReading
+	(*SentTunnel)(nil),       // 5: hoptrace.v1.SentTunnel
+	(*MarkedFlow)(nil),       // 6: hoptrace.v1.MarkedFlow
+	(*UnmarkedLoss)(nil),     // 7: hoptrace.v1.UnmarkedLoss
+	(*FingerprintMatch)(nil), // 8: hoptrace.v1.FingerprintMatch
+	(*MarginPause)(nil),      // 9: hoptrace.v1.MarginPause
+	(*WildcardCoverage)(nil), // 10: hoptrace.v1.WildcardCoverage
+	(*Destination)(nil),      // 11: hoptrace.v1.Destination
+	(*ReplyCoverage)(nil),    // 12: hoptrace.v1.ReplyCoverage
+	(*CountBalance)(nil),     // 13: hoptrace.v1.CountBalance
+	(*MarkPeriod)(nil),       // 14: hoptrace.v1.MarkPeriod
+	(*Origin)(nil),           // 15: hoptrace.v1.Origin
+	(*Grant)(nil),            // 16: hoptrace.v1.Grant
+	(*HopEvidence)(nil),      // 17: hoptrace.v1.HopEvidence
+	(*EpochEvidence)(nil),    // 18: hoptrace.v1.EpochEvidence
+	(*ClockSample)(nil),      // 19: hoptrace.v1.ClockSample
+	(*Trail)(nil),            // 20: hoptrace.v1.Trail
+	(*Step)(nil),             // 21: hoptrace.v1.Step
+	(*SlowLink)(nil),         // 22: hoptrace.v1.SlowLink
+	(*Event)(nil),            // 23: hoptrace.v1.Event
+	(*NetworkFlow)(nil),      // 24: hoptrace.v1.NetworkFlow
+	(*Interval)(nil),         // 25: hoptrace.v1.Interval
+	(*LinkHeaders)(nil),      // 26: hoptrace.v1.LinkHeaders
+	(Link)(0),                // 27: hoptrace.v1.Link
+	(*Flow)(nil),             // 28: hoptrace.v1.Flow
+	(*Drop)(nil),             // 29: hoptrace.v1.Drop
+	(*Range)(nil),            // 30: hoptrace.v1.Range
+	(*PacketFilter)(nil),     // 31: hoptrace.v1.PacketFilter
+	(ArmState)(0),            // 32: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),    // 33: hoptrace.v1.SamplerStatus
+	(*Watermark)(nil),        // 34: hoptrace.v1.Watermark
+	(*Gap)(nil),              // 35: hoptrace.v1.Gap
+	(*CounterReading)(nil),   // 36: hoptrace.v1.CounterReading
 }
 var file_hoptrace_v1_evidence_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.Evidence.end_cause:type_name -> hoptrace.v1.EndCause
-	14, // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
-	15, // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
-	16, // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
-	17, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
-	22, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
-	23, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
-	19, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
-	21, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
-	24, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
-	12, // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
-	13, // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
-	11, // 12: hoptrace.v1.Evidence.reply_coverage:type_name -> hoptrace.v1.ReplyCoverage
-	10, // 13: hoptrace.v1.Evidence.destinations:type_name -> hoptrace.v1.Destination
-	9,  // 14: hoptrace.v1.Evidence.wildcard_coverages:type_name -> hoptrace.v1.WildcardCoverage
-	8,  // 15: hoptrace.v1.Evidence.margin_pauses:type_name -> hoptrace.v1.MarginPause
-	6,  // 16: hoptrace.v1.Evidence.unmarked_losses:type_name -> hoptrace.v1.UnmarkedLoss
-	5,  // 17: hoptrace.v1.Evidence.marked_flows:type_name -> hoptrace.v1.MarkedFlow
-	25, // 18: hoptrace.v1.Evidence.link_headers:type_name -> hoptrace.v1.LinkHeaders
-	26, // 19: hoptrace.v1.MarkedFlow.flow:type_name -> hoptrace.v1.Flow
-	24, // 20: hoptrace.v1.UnmarkedLoss.interval:type_name -> hoptrace.v1.Interval
-	27, // 21: hoptrace.v1.UnmarkedLoss.drop:type_name -> hoptrace.v1.Drop
-	7,  // 22: hoptrace.v1.UnmarkedLoss.matches:type_name -> hoptrace.v1.FingerprintMatch
-	3,  // 23: hoptrace.v1.WildcardCoverage.direction:type_name -> hoptrace.v1.Direction
-	3,  // 24: hoptrace.v1.Destination.direction:type_name -> hoptrace.v1.Direction
-	3,  // 25: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
-	0,  // 26: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
-	3,  // 27: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
-	24, // 28: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
-	28, // 29: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
-	3,  // 30: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
-	26, // 31: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
-	29, // 32: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
-	28, // 33: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
-	30, // 34: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
-	31, // 35: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
-	18, // 36: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
-	32, // 37: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
-	33, // 38: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
-	28, // 39: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
-	34, // 40: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
-	20, // 41: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
-	1,  // 42: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	15, // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
+	16, // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
+	17, // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
+	18, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
+	23, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
+	24, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
+	20, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
+	22, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
+	25, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
+	13, // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
+	14, // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
+	12, // 12: hoptrace.v1.Evidence.reply_coverage:type_name -> hoptrace.v1.ReplyCoverage
+	11, // 13: hoptrace.v1.Evidence.destinations:type_name -> hoptrace.v1.Destination
+	10, // 14: hoptrace.v1.Evidence.wildcard_coverages:type_name -> hoptrace.v1.WildcardCoverage
+	9,  // 15: hoptrace.v1.Evidence.margin_pauses:type_name -> hoptrace.v1.MarginPause
+	7,  // 16: hoptrace.v1.Evidence.unmarked_losses:type_name -> hoptrace.v1.UnmarkedLoss
+	6,  // 17: hoptrace.v1.Evidence.marked_flows:type_name -> hoptrace.v1.MarkedFlow
+	26, // 18: hoptrace.v1.Evidence.link_headers:type_name -> hoptrace.v1.LinkHeaders
+	5,  // 19: hoptrace.v1.Evidence.sent_tunnels:type_name -> hoptrace.v1.SentTunnel
+	27, // 20: hoptrace.v1.SentTunnel.link:type_name -> hoptrace.v1.Link
+	28, // 21: hoptrace.v1.MarkedFlow.flow:type_name -> hoptrace.v1.Flow
+	25, // 22: hoptrace.v1.UnmarkedLoss.interval:type_name -> hoptrace.v1.Interval
+	29, // 23: hoptrace.v1.UnmarkedLoss.drop:type_name -> hoptrace.v1.Drop
+	8,  // 24: hoptrace.v1.UnmarkedLoss.matches:type_name -> hoptrace.v1.FingerprintMatch
+	3,  // 25: hoptrace.v1.WildcardCoverage.direction:type_name -> hoptrace.v1.Direction
+	3,  // 26: hoptrace.v1.Destination.direction:type_name -> hoptrace.v1.Direction
+	3,  // 27: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
+	0,  // 28: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
+	3,  // 29: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
+	25, // 30: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
+	30, // 31: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
+	3,  // 32: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
+	28, // 33: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
+	31, // 34: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
+	30, // 35: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
+	32, // 36: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
+	33, // 37: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
+	19, // 38: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
+	34, // 39: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
+	35, // 40: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
+	30, // 41: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
+	36, // 42: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
+	21, // 43: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
+	1,  // 44: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_evidence_proto_init() }
@@ -2828,15 +2946,15 @@ func file_hoptrace_v1_evidence_proto_init() {
 	}
 	file_hoptrace_v1_record_proto_init()
 	file_hoptrace_v1_underlay_proto_init()
-	file_hoptrace_v1_evidence_proto_msgTypes[12].OneofWrappers = []any{}
 	file_hoptrace_v1_evidence_proto_msgTypes[13].OneofWrappers = []any{}
+	file_hoptrace_v1_evidence_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_evidence_proto_rawDesc), len(file_hoptrace_v1_evidence_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

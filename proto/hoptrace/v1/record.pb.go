@@ -1320,7 +1320,9 @@ type Watermark struct {
 	// The latest periods of each AddressCheck, oldest first.
 	AddressPeriods []*AddressPeriod `protobuf:"bytes,130,rep,name=address_periods,json=addressPeriods,proto3" json:"address_periods,omitempty"`
 	// As in HopStatus. A collector does not store it.
-	RequiresKeys  bool `protobuf:"varint,620,opt,name=requires_keys,json=requiresKeys,proto3" json:"requires_keys,omitempty"`
+	RequiresKeys bool `protobuf:"varint,620,opt,name=requires_keys,json=requiresKeys,proto3" json:"requires_keys,omitempty"`
+	// See HopStatus.states_reception.
+	Reception     *Reception `protobuf:"bytes,460,opt,name=reception,proto3" json:"reception,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1460,6 +1462,181 @@ func (x *Watermark) GetRequiresKeys() bool {
 	return false
 }
 
+func (x *Watermark) GetReception() *Reception {
+	if x != nil {
+		return x.Reception
+	}
+	return nil
+}
+
+// Reception states which tunnel packets the hooks of a switch see. Its silence proves nothing about any other.
+type Reception struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If there are none, the hooks recognize each encapsulation on every UDP port.
+	Ports []*WatchedPort `protobuf:"bytes,1,rep,name=ports,proto3" json:"ports,omitempty"`
+	// The peers that the trace's records, receive counters and fingerprint queries have named.
+	Senders       []*WatchedSender `protobuf:"bytes,2,rep,name=senders,proto3" json:"senders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reception) Reset() {
+	*x = Reception{}
+	mi := &file_hoptrace_v1_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reception) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reception) ProtoMessage() {}
+
+func (x *Reception) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reception.ProtoReflect.Descriptor instead.
+func (*Reception) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Reception) GetPorts() []*WatchedPort {
+	if x != nil {
+		return x.Ports
+	}
+	return nil
+}
+
+func (x *Reception) GetSenders() []*WatchedSender {
+	if x != nil {
+		return x.Senders
+	}
+	return nil
+}
+
+type WatchedPort struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UdpPort       uint32                 `protobuf:"varint,1,opt,name=udp_port,json=udpPort,proto3" json:"udp_port,omitempty"`
+	Link          Link                   `protobuf:"varint,2,opt,name=link,proto3,enum=hoptrace.v1.Link" json:"link,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchedPort) Reset() {
+	*x = WatchedPort{}
+	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchedPort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchedPort) ProtoMessage() {}
+
+func (x *WatchedPort) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchedPort.ProtoReflect.Descriptor instead.
+func (*WatchedPort) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WatchedPort) GetUdpPort() uint32 {
+	if x != nil {
+		return x.UdpPort
+	}
+	return 0
+}
+
+func (x *WatchedPort) GetLink() Link {
+	if x != nil {
+		return x.Link
+	}
+	return Link_link_unspecified
+}
+
+// WatchedSender has the outer source addresses that the switch has attributed to peer from since until the watermark.
+type WatchedSender struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Peer          string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Addresses     []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Since         int64                  `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchedSender) Reset() {
+	*x = WatchedSender{}
+	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchedSender) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchedSender) ProtoMessage() {}
+
+func (x *WatchedSender) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchedSender.ProtoReflect.Descriptor instead.
+func (*WatchedSender) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *WatchedSender) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *WatchedSender) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *WatchedSender) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 // AddressPeriod states that holder_switch_id answered at the address of peer by start, and again after end. In between no other
 // switch answered there, and silent_switch_id answered none of the echoes that it was sent.
 type AddressPeriod struct {
@@ -1469,13 +1646,17 @@ type AddressPeriod struct {
 	HolderSwitchId string                 `protobuf:"bytes,3,opt,name=holder_switch_id,json=holderSwitchId,proto3" json:"holder_switch_id,omitempty"`
 	Start          int64                  `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
 	End            int64                  `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The times between two answers at the address in which an echo to it had none, oldest first. Any switch may have had the
+	// address then. An agent of 0.4.0 does not set lists_unanswered.
+	Unanswered      []*Interval `protobuf:"bytes,460,rep,name=unanswered,proto3" json:"unanswered,omitempty"`
+	ListsUnanswered bool        `protobuf:"varint,461,opt,name=lists_unanswered,json=listsUnanswered,proto3" json:"lists_unanswered,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AddressPeriod) Reset() {
 	*x = AddressPeriod{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1668,7 @@ func (x *AddressPeriod) String() string {
 func (*AddressPeriod) ProtoMessage() {}
 
 func (x *AddressPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1681,7 @@ func (x *AddressPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressPeriod.ProtoReflect.Descriptor instead.
 func (*AddressPeriod) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddressPeriod) GetPeer() string {
@@ -1538,6 +1719,20 @@ func (x *AddressPeriod) GetEnd() int64 {
 	return 0
 }
 
+func (x *AddressPeriod) GetUnanswered() []*Interval {
+	if x != nil {
+		return x.Unanswered
+	}
+	return nil
+}
+
+func (x *AddressPeriod) GetListsUnanswered() bool {
+	if x != nil {
+		return x.ListsUnanswered
+	}
+	return false
+}
+
 // FingerprintAnswer counts the packets of a FingerprintQuery. Each answer is true by itself.
 type FingerprintAnswer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1562,7 +1757,7 @@ type FingerprintAnswer struct {
 
 func (x *FingerprintAnswer) Reset() {
 	*x = FingerprintAnswer{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1769,7 @@ func (x *FingerprintAnswer) String() string {
 func (*FingerprintAnswer) ProtoMessage() {}
 
 func (x *FingerprintAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1782,7 @@ func (x *FingerprintAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FingerprintAnswer.ProtoReflect.Descriptor instead.
 func (*FingerprintAnswer) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FingerprintAnswer) GetQueryId() uint64 {
@@ -1655,7 +1850,7 @@ type HopReading struct {
 
 func (x *HopReading) Reset() {
 	*x = HopReading{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1862,7 @@ func (x *HopReading) String() string {
 func (*HopReading) ProtoMessage() {}
 
 func (x *HopReading) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1875,7 @@ func (x *HopReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopReading.ProtoReflect.Descriptor instead.
 func (*HopReading) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HopReading) GetSamplerId() uint64 {
@@ -1747,7 +1942,7 @@ type FlowReading struct {
 
 func (x *FlowReading) Reset() {
 	*x = FlowReading{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1954,7 @@ func (x *FlowReading) String() string {
 func (*FlowReading) ProtoMessage() {}
 
 func (x *FlowReading) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1967,7 @@ func (x *FlowReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowReading.ProtoReflect.Descriptor instead.
 func (*FlowReading) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FlowReading) GetSequence() uint32 {
@@ -1808,7 +2003,7 @@ type DiscardCount struct {
 
 func (x *DiscardCount) Reset() {
 	*x = DiscardCount{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +2015,7 @@ func (x *DiscardCount) String() string {
 func (*DiscardCount) ProtoMessage() {}
 
 func (x *DiscardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +2028,7 @@ func (x *DiscardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardCount.ProtoReflect.Descriptor instead.
 func (*DiscardCount) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DiscardCount) GetDrop() *Drop {
@@ -1924,7 +2119,7 @@ type SamplerStatus struct {
 
 func (x *SamplerStatus) Reset() {
 	*x = SamplerStatus{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2131,7 @@ func (x *SamplerStatus) String() string {
 func (*SamplerStatus) ProtoMessage() {}
 
 func (x *SamplerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2144,7 @@ func (x *SamplerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplerStatus.ProtoReflect.Descriptor instead.
 func (*SamplerStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SamplerStatus) GetSamplerId() uint64 {
@@ -2160,7 +2355,7 @@ type MatchCounts struct {
 
 func (x *MatchCounts) Reset() {
 	*x = MatchCounts{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2367,7 @@ func (x *MatchCounts) String() string {
 func (*MatchCounts) ProtoMessage() {}
 
 func (x *MatchCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2380,7 @@ func (x *MatchCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchCounts.ProtoReflect.Descriptor instead.
 func (*MatchCounts) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MatchCounts) GetMatchedCount() uint64 {
@@ -2215,7 +2410,7 @@ type CorruptMarks struct {
 
 func (x *CorruptMarks) Reset() {
 	*x = CorruptMarks{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2422,7 @@ func (x *CorruptMarks) String() string {
 func (*CorruptMarks) ProtoMessage() {}
 
 func (x *CorruptMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2435,7 @@ func (x *CorruptMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorruptMarks.ProtoReflect.Descriptor instead.
 func (*CorruptMarks) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CorruptMarks) GetFlowHash() uint32 {
@@ -2287,7 +2482,7 @@ type CounterReading struct {
 
 func (x *CounterReading) Reset() {
 	*x = CounterReading{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2494,7 @@ func (x *CounterReading) String() string {
 func (*CounterReading) ProtoMessage() {}
 
 func (x *CounterReading) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2507,7 @@ func (x *CounterReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterReading.ProtoReflect.Descriptor instead.
 func (*CounterReading) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CounterReading) GetPeer() string {
@@ -2389,7 +2584,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2596,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2609,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Range) GetFirst() uint32 {
@@ -2442,7 +2637,7 @@ type Interval struct {
 
 func (x *Interval) Reset() {
 	*x = Interval{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2649,7 @@ func (x *Interval) String() string {
 func (*Interval) ProtoMessage() {}
 
 func (x *Interval) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2662,7 @@ func (x *Interval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interval.ProtoReflect.Descriptor instead.
 func (*Interval) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Interval) GetStart() int64 {
@@ -2572,7 +2767,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\vflow_counts\x18\r \x03(\x04R\n" +
 	"flowCounts\x12\"\n" +
 	"\ffingerprints\x18\x0e \x03(\aR\ffingerprints\x124\n" +
-	"\areceipt\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\areceipt\"\xc1\x06\n" +
+	"\areceipt\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\areceipt\"\xf8\x06\n" +
 	"\tWatermark\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x126\n" +
@@ -2589,14 +2784,29 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\fhop_readings\x18d \x03(\v2\x17.hoptrace.v1.HopReadingR\vhopReadings\x12O\n" +
 	"\x13fingerprint_answers\x18\v \x03(\v2\x1e.hoptrace.v1.FingerprintAnswerR\x12fingerprintAnswers\x12D\n" +
 	"\x0faddress_periods\x18\x82\x01 \x03(\v2\x1a.hoptrace.v1.AddressPeriodR\x0eaddressPeriods\x12$\n" +
-	"\rrequires_keys\x18\xec\x04 \x01(\bR\frequiresKeysB\x16\n" +
-	"\x14_corrupt_marks_since\"\x9f\x01\n" +
+	"\rrequires_keys\x18\xec\x04 \x01(\bR\frequiresKeys\x125\n" +
+	"\treception\x18\xcc\x03 \x01(\v2\x16.hoptrace.v1.ReceptionR\treceptionB\x16\n" +
+	"\x14_corrupt_marks_since\"q\n" +
+	"\tReception\x12.\n" +
+	"\x05ports\x18\x01 \x03(\v2\x18.hoptrace.v1.WatchedPortR\x05ports\x124\n" +
+	"\asenders\x18\x02 \x03(\v2\x1a.hoptrace.v1.WatchedSenderR\asenders\"O\n" +
+	"\vWatchedPort\x12\x19\n" +
+	"\budp_port\x18\x01 \x01(\rR\audpPort\x12%\n" +
+	"\x04link\x18\x02 \x01(\x0e2\x11.hoptrace.v1.LinkR\x04link\"W\n" +
+	"\rWatchedSender\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x03R\x05since\"\x83\x02\n" +
 	"\rAddressPeriod\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12(\n" +
 	"\x10silent_switch_id\x18\x02 \x01(\tR\x0esilentSwitchId\x12(\n" +
 	"\x10holder_switch_id\x18\x03 \x01(\tR\x0eholderSwitchId\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x05 \x01(\x03R\x03end\"\x91\x02\n" +
+	"\x03end\x18\x05 \x01(\x03R\x03end\x126\n" +
+	"\n" +
+	"unanswered\x18\xcc\x03 \x03(\v2\x15.hoptrace.v1.IntervalR\n" +
+	"unanswered\x12*\n" +
+	"\x10lists_unanswered\x18\xcd\x03 \x01(\bR\x0flistsUnanswered\"\x91\x02\n" +
 	"\x11FingerprintAnswer\x12\x19\n" +
 	"\bquery_id\x18\x01 \x01(\x06R\aqueryId\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\x12\x1d\n" +
@@ -2784,7 +2994,7 @@ func file_hoptrace_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_hoptrace_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_hoptrace_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_hoptrace_v1_record_proto_goTypes = []any{
 	(EventKind)(0),            // 0: hoptrace.v1.EventKind
 	(Link)(0),                 // 1: hoptrace.v1.Link
@@ -2800,19 +3010,22 @@ var file_hoptrace_v1_record_proto_goTypes = []any{
 	(*Gap)(nil),               // 11: hoptrace.v1.Gap
 	(*RecordBatch)(nil),       // 12: hoptrace.v1.RecordBatch
 	(*Watermark)(nil),         // 13: hoptrace.v1.Watermark
-	(*AddressPeriod)(nil),     // 14: hoptrace.v1.AddressPeriod
-	(*FingerprintAnswer)(nil), // 15: hoptrace.v1.FingerprintAnswer
-	(*HopReading)(nil),        // 16: hoptrace.v1.HopReading
-	(*FlowReading)(nil),       // 17: hoptrace.v1.FlowReading
-	(*DiscardCount)(nil),      // 18: hoptrace.v1.DiscardCount
-	(*SamplerStatus)(nil),     // 19: hoptrace.v1.SamplerStatus
-	(*MatchCounts)(nil),       // 20: hoptrace.v1.MatchCounts
-	(*CorruptMarks)(nil),      // 21: hoptrace.v1.CorruptMarks
-	(*CounterReading)(nil),    // 22: hoptrace.v1.CounterReading
-	(*Range)(nil),             // 23: hoptrace.v1.Range
-	(*Interval)(nil),          // 24: hoptrace.v1.Interval
-	(*OuterHeader)(nil),       // 25: hoptrace.v1.OuterHeader
-	(*SignedMessage)(nil),     // 26: hoptrace.v1.SignedMessage
+	(*Reception)(nil),         // 14: hoptrace.v1.Reception
+	(*WatchedPort)(nil),       // 15: hoptrace.v1.WatchedPort
+	(*WatchedSender)(nil),     // 16: hoptrace.v1.WatchedSender
+	(*AddressPeriod)(nil),     // 17: hoptrace.v1.AddressPeriod
+	(*FingerprintAnswer)(nil), // 18: hoptrace.v1.FingerprintAnswer
+	(*HopReading)(nil),        // 19: hoptrace.v1.HopReading
+	(*FlowReading)(nil),       // 20: hoptrace.v1.FlowReading
+	(*DiscardCount)(nil),      // 21: hoptrace.v1.DiscardCount
+	(*SamplerStatus)(nil),     // 22: hoptrace.v1.SamplerStatus
+	(*MatchCounts)(nil),       // 23: hoptrace.v1.MatchCounts
+	(*CorruptMarks)(nil),      // 24: hoptrace.v1.CorruptMarks
+	(*CounterReading)(nil),    // 25: hoptrace.v1.CounterReading
+	(*Range)(nil),             // 26: hoptrace.v1.Range
+	(*Interval)(nil),          // 27: hoptrace.v1.Interval
+	(*OuterHeader)(nil),       // 28: hoptrace.v1.OuterHeader
+	(*SignedMessage)(nil),     // 29: hoptrace.v1.SignedMessage
 }
 var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	6,  // 0: hoptrace.v1.NetworkFlow.flow:type_name -> hoptrace.v1.Flow
@@ -2821,32 +3034,37 @@ var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	0,  // 3: hoptrace.v1.Event.kind:type_name -> hoptrace.v1.EventKind
 	1,  // 4: hoptrace.v1.Event.link:type_name -> hoptrace.v1.Link
 	9,  // 5: hoptrace.v1.Event.drop:type_name -> hoptrace.v1.Drop
-	25, // 6: hoptrace.v1.Event.outer_header:type_name -> hoptrace.v1.OuterHeader
+	28, // 6: hoptrace.v1.Event.outer_header:type_name -> hoptrace.v1.OuterHeader
 	10, // 7: hoptrace.v1.RecordBatch.events:type_name -> hoptrace.v1.Event
 	8,  // 8: hoptrace.v1.RecordBatch.flows:type_name -> hoptrace.v1.NetworkFlow
 	11, // 9: hoptrace.v1.RecordBatch.gaps:type_name -> hoptrace.v1.Gap
 	13, // 10: hoptrace.v1.RecordBatch.watermark:type_name -> hoptrace.v1.Watermark
-	26, // 11: hoptrace.v1.RecordBatch.receipt:type_name -> hoptrace.v1.SignedMessage
-	19, // 12: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
-	21, // 13: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
-	22, // 14: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
-	17, // 15: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
-	24, // 16: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
-	16, // 17: hoptrace.v1.Watermark.hop_readings:type_name -> hoptrace.v1.HopReading
-	15, // 18: hoptrace.v1.Watermark.fingerprint_answers:type_name -> hoptrace.v1.FingerprintAnswer
-	14, // 19: hoptrace.v1.Watermark.address_periods:type_name -> hoptrace.v1.AddressPeriod
-	18, // 20: hoptrace.v1.FlowReading.discards:type_name -> hoptrace.v1.DiscardCount
-	9,  // 21: hoptrace.v1.DiscardCount.drop:type_name -> hoptrace.v1.Drop
-	5,  // 22: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
-	24, // 23: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
-	20, // 24: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
-	20, // 25: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
-	20, // 26: hoptrace.v1.SamplerStatus.enclosed_matches:type_name -> hoptrace.v1.MatchCounts
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	29, // 11: hoptrace.v1.RecordBatch.receipt:type_name -> hoptrace.v1.SignedMessage
+	22, // 12: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
+	24, // 13: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
+	25, // 14: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
+	20, // 15: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
+	27, // 16: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
+	19, // 17: hoptrace.v1.Watermark.hop_readings:type_name -> hoptrace.v1.HopReading
+	18, // 18: hoptrace.v1.Watermark.fingerprint_answers:type_name -> hoptrace.v1.FingerprintAnswer
+	17, // 19: hoptrace.v1.Watermark.address_periods:type_name -> hoptrace.v1.AddressPeriod
+	14, // 20: hoptrace.v1.Watermark.reception:type_name -> hoptrace.v1.Reception
+	15, // 21: hoptrace.v1.Reception.ports:type_name -> hoptrace.v1.WatchedPort
+	16, // 22: hoptrace.v1.Reception.senders:type_name -> hoptrace.v1.WatchedSender
+	1,  // 23: hoptrace.v1.WatchedPort.link:type_name -> hoptrace.v1.Link
+	27, // 24: hoptrace.v1.AddressPeriod.unanswered:type_name -> hoptrace.v1.Interval
+	21, // 25: hoptrace.v1.FlowReading.discards:type_name -> hoptrace.v1.DiscardCount
+	9,  // 26: hoptrace.v1.DiscardCount.drop:type_name -> hoptrace.v1.Drop
+	5,  // 27: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
+	27, // 28: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
+	23, // 29: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
+	23, // 30: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
+	23, // 31: hoptrace.v1.SamplerStatus.enclosed_matches:type_name -> hoptrace.v1.MatchCounts
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_record_proto_init() }
@@ -2859,17 +3077,17 @@ func file_hoptrace_v1_record_proto_init() {
 	file_hoptrace_v1_record_proto_msgTypes[0].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[5].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[7].OneofWrappers = []any{}
-	file_hoptrace_v1_record_proto_msgTypes[9].OneofWrappers = []any{}
-	file_hoptrace_v1_record_proto_msgTypes[10].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[12].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[13].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[16].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_record_proto_rawDesc), len(file_hoptrace_v1_record_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

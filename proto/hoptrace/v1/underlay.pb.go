@@ -30,8 +30,10 @@ type OuterHeader struct {
 	SourcePort uint32 `protobuf:"varint,3,opt,name=source_port,json=sourcePort,proto3" json:"source_port,omitempty"`
 	// The interface whose driver accepted the packet. For a bond it is the member.
 	InterfaceName string `protobuf:"bytes,4,opt,name=interface_name,json=interfaceName,proto3" json:"interface_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The UDP destination port. Evidence has it in sent_tunnels instead.
+	DestinationPort uint32 `protobuf:"varint,460,opt,name=destination_port,json=destinationPort,proto3" json:"destination_port,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OuterHeader) Reset() {
@@ -90,6 +92,13 @@ func (x *OuterHeader) GetInterfaceName() string {
 		return x.InterfaceName
 	}
 	return ""
+}
+
+func (x *OuterHeader) GetDestinationPort() uint32 {
+	if x != nil {
+		return x.DestinationPort
+	}
+	return 0
 }
 
 // LinkHeaders has the outer header of each marked packet that one switch sent to another. No proof uses it.
@@ -228,13 +237,14 @@ var File_hoptrace_v1_underlay_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_underlay_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/underlay.proto\x12\vhoptrace.v1\"\xad\x01\n" +
+	"\x1ahoptrace/v1/underlay.proto\x12\vhoptrace.v1\"\xd9\x01\n" +
 	"\vOuterHeader\x12%\n" +
 	"\x0esource_address\x18\x01 \x01(\tR\rsourceAddress\x12/\n" +
 	"\x13destination_address\x18\x02 \x01(\tR\x12destinationAddress\x12\x1f\n" +
 	"\vsource_port\x18\x03 \x01(\rR\n" +
 	"sourcePort\x12%\n" +
-	"\x0einterface_name\x18\x04 \x01(\tR\rinterfaceName\"\xc0\x01\n" +
+	"\x0einterface_name\x18\x04 \x01(\tR\rinterfaceName\x12*\n" +
+	"\x10destination_port\x18\xcc\x03 \x01(\rR\x0fdestinationPort\"\xc0\x01\n" +
 	"\vLinkHeaders\x12(\n" +
 	"\x10sender_switch_id\x18\x01 \x01(\tR\x0esenderSwitchId\x12,\n" +
 	"\x12receiver_switch_id\x18\x02 \x01(\tR\x10receiverSwitchId\x122\n" +
