@@ -60,6 +60,9 @@ type Config struct {
 	// makes the datapath call the hooks for all packets of its networks. A requested counter can then cover a flow from or to
 	// many addresses. With Offload, it states that CountMatches covers Rule.FlowSelectors.
 	CountsPrefixes bool
+	// CountsDeliveries states that a CountRule with Rule.IsPort covers every packet that leaves for its port. HooksAllPackets implies it.
+	// Without either, a wildcard with unmarked connections that ends at this switch gets no no_loss; see journal/delivery-counters.md.
+	CountsDeliveries bool
 	// MatchesAnyProtocol states that a SampleRule follows Selector.Matches also if Selector.IsAnyProtocol is set. Without it the
 	// agent refuses such a sampler, because a datapath that compares Selector.Protocol would report an idle flow.
 	MatchesAnyProtocol bool

@@ -10,7 +10,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// Limits on the requested counters of one trace at one switch. A counter beyond them is ignored.
+// Limits on the tunnel counters, and on the delivery counters, of one trace at one switch. A counter beyond them is ignored.
 const (
 	maxCounterCount     = 128
 	maxCounterFlowCount = 512
@@ -26,9 +26,11 @@ type tunnelEnd struct {
 type counterQualifier struct {
 	tunnelEnd
 	filter flow.Filter
+	// isPort is set for a delivery counter, whose peer is the name of a port.
+	isPort bool
 }
 
-// counter counts the packets of some flows on one tunnel, as pb.Counter specifies.
+// counter counts the packets of some flows on one tunnel, or those that leave for one port, as pb.Counter specifies.
 type counter struct {
 	counterQualifier
 	id uint32
@@ -56,12 +58,14 @@ const (
 )
 
 // applyCounter creates the counter that request describes. The flows of an existing counter do not change.
-func (a *Agent) applyCounter(t *trace, request *pb.Counter) {
-	c := t.findOrCreateCounter(request, &a.config)
+func (a *Agent) applyCounter(t *trace, request *pb.Counter, isPort bool) {
+	c := t.findOrCreateCounter(request, isPort, &a.config)
 	if c == nil || c.isLive {
 		return
 	}
-	a.coverCounter(t, &c.installation.rule)
+	if !isPort {
+		a.coverCounter(t, &c.installation.rule)
+	}
 	if a.config.HooksAllPackets {
 		// Only such a datapath is known to describe each packet in full. An invalid filter is ignored, which counts more.
 		c.filter, _ = flow.FilterFromProto(request.GetFilter())
@@ -94,18 +98,21 @@ func (c *counter) sumEntries() (sums countSums) {
 	return sums
 }
 
-func (t *trace) findOrCreateCounter(request *pb.Counter, config *Config) *counter {
-	end := tunnelEnd{peer: request.GetPeer(), sent: request.GetSent()}
+func (t *trace) findOrCreateCounter(request *pb.Counter, isPort bool, config *Config) *counter {
+	end, sameKindCount := tunnelEnd{peer: request.GetPeer(), sent: request.GetSent() || isPort}, 0
 	for _, c := range t.counters {
-		if c.id == request.GetCounterId() && c.tunnelEnd == end {
+		if c.isPort != isPort {
+			continue
+		}
+		if sameKindCount++; c.id == request.GetCounterId() && c.tunnelEnd == end {
 			return c
 		}
 	}
-	if len(t.counters) == maxCounterCount || len(request.GetFlows()) > maxCounterFlowCount {
+	if sameKindCount == maxCounterCount || len(request.GetFlows()) > maxCounterFlowCount {
 		return nil
 	}
-	c := &counter{id: request.GetCounterId(), counterQualifier: counterQualifier{tunnelEnd: end}}
-	c.installation.rule = Rule{Kind: CountRule, FirstTag: t.tag, LastTag: t.tag, Peer: c.peer, Sent: c.sent}
+	c := &counter{id: request.GetCounterId(), counterQualifier: counterQualifier{tunnelEnd: end, isPort: isPort}}
+	c.installation.rule = Rule{Kind: CountRule, FirstTag: t.tag, LastTag: t.tag, Peer: c.peer, Sent: c.sent, IsPort: isPort}
 	for _, message := range request.GetFlows() {
 		selector, err := flow.SelectorFromProto(message.GetFlow())
 		if err != nil || selector.IsAnyProtocol || (hasPrefix(selector) && !config.CountsPrefixes) {
@@ -163,7 +170,11 @@ func (a *Agent) readCounters(t *trace, watermark *pb.Watermark) {
 		if c.sent {
 			reading.ReadTime = int64(a.now())
 		}
-		watermark.Counters = append(watermark.Counters, reading)
+		if c.isPort {
+			watermark.DeliveryReadings = append(watermark.DeliveryReadings, reading)
+		} else {
+			watermark.Counters = append(watermark.Counters, reading)
+		}
 	}
 }
 
@@ -171,16 +182,32 @@ func (a *Agent) countRequested(end tunnelEnd, packet *Packet, kinds countKinds) 
 	if a.counterTable.isEmpty() {
 		return
 	}
-	a.countMatches(packet.Flow.Network, end, packet, kinds)
+	a.countMatches(end, false, packet, kinds)
+}
+
+// countDelivery counts a packet that the port portName has accepted. Like a sampler, it counts a datagram at its first fragment.
+func (a *Agent) countDelivery(visit Visit, portName string, packet *Packet) {
+	if !a.counterTable.isEmpty() && packet.FragmentOffset == 0 && visit.fields&probeField == 0 {
+		a.countMatches(tunnelEnd{peer: portName, sent: true}, true, packet, countedAsPacket)
+	}
+}
+
+// applyDeliveryCounters ignores requests unless the datapath reports or counts each packet that leaves for a port.
+func (a *Agent) applyDeliveryCounters(t *trace, requests []*pb.Counter) {
+	for _, request := range requests {
+		if a.config.HooksAllPackets || a.config.CountsDeliveries {
+			a.applyCounter(t, request, true)
+		}
+	}
 }
 
 // countMatches counts every match, however long it has waited: a count of 0 proves a loss, and Packet.ReceiveDelay may
 // come from a wall clock.
-func (a *Agent) countMatches(network uint32, end tunnelEnd, packet *Packet, kinds countKinds) {
-	for entry := range a.counterTable.findEntries(network, &packet.Flow) {
+func (a *Agent) countMatches(end tunnelEnd, isPort bool, packet *Packet, kinds countKinds) {
+	for entry := range a.counterTable.findEntries(packet.Flow.Network, &packet.Flow) {
 		// A fragment or a segment may be part of a packet that matched the filter at the first hop.
 		isPart := packet.FragmentOffset != 0 || packet.FragmentLength != 0 || packet.SegmentCount > 1
-		if entry.qualifier.tunnelEnd == end && (isPart || entry.qualifier.filter.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size)) {
+		if entry.qualifier.tunnelEnd == end && entry.qualifier.isPort == isPort && (isPart || entry.qualifier.filter.Matches(packet.Flow.Protocol, packet.TCPFlags, packet.Size)) {
 			entry.value.add(packet.getSegmentCount(), kinds)
 		}
 	}

@@ -50,7 +50,8 @@ const (
 	// SampleRule marks packets that arrive at Port and match Selector, Filter and EchoIdentifier, or
 	// the probes for them if Probe is set.
 	SampleRule
-	// CountRule counts the packets of Flows on the tunnel to or from Peer. Config.HooksAllPackets replaces it.
+	// CountRule counts the packets of Flows on the tunnel to or from Peer. Config.HooksAllPackets replaces it. With IsPort, it
+	// counts those that the port with the name Peer has accepted, marked or not, except probes and later fragments.
 	CountRule
 	// FingerprintRule calls ArriveFromTunnel and LeaveToTunnel for the unmarked packets of Scope, or with Config.FingerprintRings
 	// keeps them in a ring. Traces share it, so it has no tag. It is installed only with Config.HasFingerprints.
@@ -68,7 +69,7 @@ type Rule struct {
 	Filter            flow.Filter
 	Probe             bool
 	Peer              string
-	Sent              bool
+	Sent, IsPort      bool
 	Flows             []flow.Tuple
 	// FlowSelectors has the selector of each of Flows, which is its first tuple. They differ only with Config.CountsPrefixes.
 	FlowSelectors []flow.Selector

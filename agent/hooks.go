@@ -268,6 +268,7 @@ func (a *Agent) LeaveToPort(visit Visit, portName string, link pb.Link, packet *
 	if visit.IsCounted() && packet.FragmentOffset == 0 {
 		visit.counts.toPort.Add(packet.getSegmentCount())
 	}
+	a.countDelivery(visit, portName, packet)
 	if visit.IsMarked() {
 		a.handleLeave(visit, portName, link, nil, packet)
 	} else if !a.flowCounters.isEmpty() {

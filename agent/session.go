@@ -162,7 +162,7 @@ func (s *Session) subscribe(request *pb.Subscribe, verified verifiedGrants, port
 	t.isBatch = request.GetIsBatch()
 	current.setFlushInterval(max(minFlushInterval, clampLease(request.GetFlushInterval())))
 	current.setRecordLimit(request.GetRecordLimit())
-	current.reportsDeliveries, current.reportsDepartures = request.GetReportsDeliveries(), request.GetReportsDepartures()
+	current.reportsDeliveries, current.reportsDepartures = request.GetReportsDeliveries() || request.GetCountsDeliveries(), request.GetReportsDepartures()
 	if !t.hasLease && !request.GetReportsDeliveries() {
 		t.ignoresReplies = true
 		a.removeDeliveryPorts(t)
@@ -184,8 +184,9 @@ func (s *Session) subscribe(request *pb.Subscribe, verified verifiedGrants, port
 		a.applySampler(t, sampler, ports[index], delay)
 	}
 	for _, counter := range request.GetCounters() {
-		a.applyCounter(t, counter)
+		a.applyCounter(t, counter, false)
 	}
+	a.applyDeliveryCounters(t, request.GetDeliveryCounters())
 	a.applyClaims(t, request)
 	a.applyAddressChecks(t, request)
 	current.queueStatus()

@@ -847,6 +847,37 @@ components:
           description: One for each request, in their order.
       title: CreateTracesResponse
       additionalProperties: false
+    hoptrace.v1.DeliveryBalance:
+      type: object
+      properties:
+        direction:
+          title: direction
+          $ref: '#/components/schemas/hoptrace.v1.Direction'
+        entered_count:
+          type:
+            - integer
+            - string
+          title: entered_count
+          format: int64
+          description: From the first mark until the end of marking.
+        unverified_count:
+          type:
+            - integer
+            - string
+          title: unverified_count
+          format: int64
+          description: Those that no flow counter covers, and that the delivery counters do not account for.
+        uncounted_switch_id:
+          type: string
+          title: uncounted_switch_id
+          description: A switch that delivered marks without counting the other deliveries.
+        has_other_flows:
+          type: boolean
+          title: has_other_flows
+          description: The delivery counters match other packets too, and no hop counters take their place.
+      title: DeliveryBalance
+      additionalProperties: false
+      description: DeliveryBalance compares all packets that the samplers of a direction matched with all that its last hops delivered.
     hoptrace.v1.Destination:
       type: object
       properties:
@@ -1685,6 +1716,12 @@ components:
             $ref: '#/components/schemas/hoptrace.v1.WildcardCoverage'
           title: wildcard_coverages
           description: 'If the marks of a wildcard are sparse: one for each direction whose counters leave something open.'
+        delivery_balances:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.DeliveryBalance'
+          title: delivery_balances
+          description: 'From format_version 6 on: one for each direction of a wildcard that has packets on connections without a mark.'
         margin_pauses:
           type: array
           items:
@@ -4643,6 +4680,12 @@ components:
             $ref: '#/components/schemas/hoptrace.v1.HopReading'
           title: hop_readings
           description: Set only by an agent with HopStatus.counts_hops.
+        delivery_readings:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.CounterReading'
+          title: delivery_readings
+          description: Those of the live Subscribe.delivery_counters. Each was read at its read_time. Other flows can match them, so they are not stored.
         fingerprint_answers:
           type: array
           items:

@@ -95,12 +95,7 @@ func (t *ruleTable) update(change func()) {
 // installCounter starts a receive count before the agent dates it and a sent count after, so that the first is never
 // too low and the second never too high.
 func (d *datapath) installCounter(rule agent.Rule, done func(error)) {
-	addresses := d.view.Load().peerAddresses[rule.Peer]
-	if len(addresses) == 0 {
-		done(fmt.Errorf("the switch knows no tunnel address of %q", rule.Peer))
-		return
-	}
-	added, err := d.hooks.AddTunnelCounter(addresses, rule.Sent, rule.Flows, rule.FlowSelectors)
+	added, err := d.addCounter(rule)
 	if err != nil {
 		done(err)
 		return
@@ -113,6 +108,22 @@ func (d *datapath) installCounter(rule agent.Rule, done func(error)) {
 		d.rules.update(start)
 	}
 	done(nil)
+}
+
+func (d *datapath) addCounter(rule agent.Rule) (*hooks.TunnelCounter, error) {
+	view := d.view.Load()
+	if rule.IsPort {
+		portIndex, found := view.portIndexes[rule.Peer]
+		if !found {
+			return nil, fmt.Errorf("the switch has no port %q", rule.Peer)
+		}
+		return d.hooks.AddDeliveryCounter(portIndex, rule.Flows, rule.FlowSelectors)
+	}
+	addresses := view.peerAddresses[rule.Peer]
+	if len(addresses) == 0 {
+		return nil, fmt.Errorf("the switch knows no tunnel address of %q", rule.Peer)
+	}
+	return d.hooks.AddTunnelCounter(addresses, rule.Sent, rule.Flows, rule.FlowSelectors)
 }
 
 // RemoveRule implements agent.Datapath.

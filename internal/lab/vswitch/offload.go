@@ -275,6 +275,7 @@ func (o *offload) leaveToTunnel(visit *offloadedVisit, peer string, link pb.Link
 func (o *offload) leaveToPort(visit *offloadedVisit, portName string, link pb.Link, packet *agent.Packet) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	o.countDeliveryLocked(visit, portName, packet)
 	if o.countFlowLocked(visit, pb.EventKind_leave, portName, packet); visit == nil {
 		return
 	}

@@ -155,13 +155,25 @@ func (o *offload) hasRequestLocked(tag mark.Tag, portName string, reply *agent.P
 func (o *offload) countOnTunnelLocked(peer string, isSent bool, packet *agent.Packet, isMarked bool) {
 	isCounted := isSent || !isMarked
 	for _, counter := range o.counters {
-		if isCounted && counter.rule.Peer == peer && counter.rule.Sent == isSent && counter.matches(packet) {
+		if isCounted && !counter.rule.IsPort && counter.rule.Peer == peer && counter.rule.Sent == isSent && counter.matches(packet) {
 			counter.matchedCount++
 		}
 	}
 	isClaimed := isMarked && !isSent && packet.HasCompactMark
 	if !isMarked || isClaimed {
 		o.visitRingsLocked(&packet.Flow, func(ring *offloadedRing) { ring.add(peer, isSent, isClaimed, packet, o.clock.Now()) })
+	}
+}
+
+// countDeliveryLocked counts packet, which the port portName has accepted. visit is nil if it is unmarked.
+func (o *offload) countDeliveryLocked(visit *offloadedVisit, portName string, packet *agent.Packet) {
+	if packet.FragmentOffset != 0 || (visit != nil && visit.carried.Probe) {
+		return
+	}
+	for _, counter := range o.counters {
+		if counter.rule.IsPort && counter.rule.Peer == portName && counter.matches(packet) {
+			counter.matchedCount++
+		}
 	}
 }
 

@@ -148,6 +148,7 @@ func (s *Switch) StartOffloadingAgent(config agent.Config, newAgent func(agent.C
 	next := &datapath{owner: s}
 	next.offload = &offload{owner: next, clock: config.Clock, hasCompactMarks: config.HasCompactMarks}
 	config.Datapath, config.Offload, config.FingerprintRings, config.DefersHooks = next, next.offload, next.offload, true
+	config.CountsDeliveries = true
 	config.HooksAllPackets, config.ReportsDeliveriesFirst, config.KeepsUnmarkedVisits = false, false, false
 	next.agent = newAgent(config)
 	s.replaceDatapath(next)

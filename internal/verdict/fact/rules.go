@@ -113,6 +113,10 @@ const (
 	StandbysObserved
 	// FloodedEntries: A gateway that discards packets which another gateway gets too may have had only flooded copies.
 	FloodedEntries
+	// DeliveryBalances: The connections of a wildcard that had no mark must be counted at their delivery, and partial counts state no zero.
+	DeliveryBalances
+	// SingleCountedLoss: One packet that the counts between two marks miss withholds no_loss.
+	SingleCountedLoss
 )
 
 // formatRanges has the first and the last format of each rule.
@@ -165,6 +169,9 @@ var formatRanges = [...]struct{ first, last uint32 }{
 	ReceptionStated:  {6, FormatVersion},
 	StandbysObserved: {6, FormatVersion},
 	FloodedEntries:   {6, FormatVersion},
+
+	DeliveryBalances:  {6, FormatVersion},
+	SingleCountedLoss: {6, FormatVersion},
 }
 
 // AppliesTo reports whether evidence with formatVersion is judged with r.

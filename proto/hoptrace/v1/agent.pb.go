@@ -202,6 +202,11 @@ type Subscribe struct {
 	ReportsDeliveries bool `protobuf:"varint,11,opt,name=reports_deliveries,json=reportsDeliveries,proto3" json:"reports_deliveries,omitempty"`
 	// The same for the departures to tunnels.
 	ReportsDepartures bool `protobuf:"varint,13,opt,name=reports_departures,json=reportsDepartures,proto3" json:"reports_departures,omitempty"`
+	// Statuses list the deliveries as with reports_deliveries, but no replies are followed for it.
+	CountsDeliveries bool `protobuf:"varint,410,opt,name=counts_deliveries,json=countsDeliveries,proto3" json:"counts_deliveries,omitempty"`
+	// Each counts the packets that the port with the name peer accepts, with or without a mark, except probes and later fragments.
+	// sent is not used. An agent that cannot count them ignores them. See Watermark.delivery_readings.
+	DeliveryCounters []*Counter `protobuf:"bytes,411,rep,name=delivery_counters,json=deliveryCounters,proto3" json:"delivery_counters,omitempty"`
 	// Unless it is 0, the records from this sequence number on wait at the switch, and so does the watermark after them.
 	RecordLimit uint32 `protobuf:"varint,12,opt,name=record_limit,json=recordLimit,proto3" json:"record_limit,omitempty"`
 	// Starts fingerprint rings that no mark has started, as on a dead link, at a standby or before the first mark. They last as
@@ -346,6 +351,20 @@ func (x *Subscribe) GetReportsDepartures() bool {
 		return x.ReportsDepartures
 	}
 	return false
+}
+
+func (x *Subscribe) GetCountsDeliveries() bool {
+	if x != nil {
+		return x.CountsDeliveries
+	}
+	return false
+}
+
+func (x *Subscribe) GetDeliveryCounters() []*Counter {
+	if x != nil {
+		return x.DeliveryCounters
+	}
+	return nil
 }
 
 func (x *Subscribe) GetRecordLimit() uint32 {
@@ -2250,7 +2269,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\fAgentMessage\x122\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x16.hoptrace.v1.HopStatusR\bstatuses\x122\n" +
 	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\x12@\n" +
-	"\vdescription\x18\x91\x01 \x01(\v2\x1d.hoptrace.v1.AgentDescriptionR\vdescription\"\xc3\b\n" +
+	"\vdescription\x18\x91\x01 \x01(\v2\x1d.hoptrace.v1.AgentDescriptionR\vdescription\"\xb5\t\n" +
 	"\tSubscribe\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1b\n" +
 	"\tdriver_id\x18\x02 \x01(\x06R\bdriverId\x12!\n" +
@@ -2264,7 +2283,9 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\bcounters\x18\n" +
 	" \x03(\v2\x14.hoptrace.v1.CounterR\bcounters\x12-\n" +
 	"\x12reports_deliveries\x18\v \x01(\bR\x11reportsDeliveries\x12-\n" +
-	"\x12reports_departures\x18\r \x01(\bR\x11reportsDepartures\x12!\n" +
+	"\x12reports_departures\x18\r \x01(\bR\x11reportsDepartures\x12,\n" +
+	"\x11counts_deliveries\x18\x9a\x03 \x01(\bR\x10countsDeliveries\x12B\n" +
+	"\x11delivery_counters\x18\x9b\x03 \x03(\v2\x14.hoptrace.v1.CounterR\x10deliveryCounters\x12!\n" +
 	"\frecord_limit\x18\f \x01(\rR\vrecordLimit\x12G\n" +
 	"\x12fingerprint_scopes\x18\x0e \x03(\v2\x18.hoptrace.v1.NetworkFlowR\x11fingerprintScopes\x12N\n" +
 	"\x13fingerprint_queries\x18\x0f \x03(\v2\x1d.hoptrace.v1.FingerprintQueryR\x12fingerprintQueries\x12E\n" +
@@ -2513,41 +2534,42 @@ var file_hoptrace_v1_agent_proto_depIdxs = []int32{
 	22, // 6: hoptrace.v1.AgentMessage.description:type_name -> hoptrace.v1.AgentDescription
 	3,  // 7: hoptrace.v1.Subscribe.samplers:type_name -> hoptrace.v1.Sampler
 	4,  // 8: hoptrace.v1.Subscribe.counters:type_name -> hoptrace.v1.Counter
-	23, // 9: hoptrace.v1.Subscribe.fingerprint_scopes:type_name -> hoptrace.v1.NetworkFlow
-	5,  // 10: hoptrace.v1.Subscribe.fingerprint_queries:type_name -> hoptrace.v1.FingerprintQuery
-	24, // 11: hoptrace.v1.Subscribe.committed_grants:type_name -> hoptrace.v1.SignedMessage
-	6,  // 12: hoptrace.v1.Subscribe.claims:type_name -> hoptrace.v1.Claim
-	7,  // 13: hoptrace.v1.Subscribe.claimed_keys:type_name -> hoptrace.v1.ClaimedKeys
-	9,  // 14: hoptrace.v1.Subscribe.address_checks:type_name -> hoptrace.v1.AddressCheck
-	25, // 15: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
-	26, // 16: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
-	27, // 17: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
-	23, // 18: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
-	27, // 19: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
-	23, // 20: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
-	23, // 21: hoptrace.v1.Claim.flow:type_name -> hoptrace.v1.NetworkFlow
-	23, // 22: hoptrace.v1.ClaimedKeys.flow:type_name -> hoptrace.v1.NetworkFlow
-	28, // 23: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
-	29, // 24: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
-	15, // 25: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
-	10, // 26: hoptrace.v1.HopStatus.claims:type_name -> hoptrace.v1.ClaimStatus
-	8,  // 27: hoptrace.v1.HopStatus.key_status:type_name -> hoptrace.v1.KeyStatus
-	30, // 28: hoptrace.v1.HopStatus.address_periods:type_name -> hoptrace.v1.AddressPeriod
-	4,  // 29: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
-	14, // 30: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
-	14, // 31: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
-	23, // 32: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
-	24, // 33: hoptrace.v1.EndedEpoch.receipt:type_name -> hoptrace.v1.SignedMessage
-	17, // 34: hoptrace.v1.CommittedGrants.samplers:type_name -> hoptrace.v1.CommittedSampler
-	3,  // 35: hoptrace.v1.CommittedSampler.selection:type_name -> hoptrace.v1.Sampler
-	26, // 36: hoptrace.v1.CommittedSampler.grants:type_name -> hoptrace.v1.Range
-	19, // 37: hoptrace.v1.UsageReceipt.usages:type_name -> hoptrace.v1.FinalUsage
-	26, // 38: hoptrace.v1.FinalUsage.used_ids:type_name -> hoptrace.v1.Range
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	4,  // 9: hoptrace.v1.Subscribe.delivery_counters:type_name -> hoptrace.v1.Counter
+	23, // 10: hoptrace.v1.Subscribe.fingerprint_scopes:type_name -> hoptrace.v1.NetworkFlow
+	5,  // 11: hoptrace.v1.Subscribe.fingerprint_queries:type_name -> hoptrace.v1.FingerprintQuery
+	24, // 12: hoptrace.v1.Subscribe.committed_grants:type_name -> hoptrace.v1.SignedMessage
+	6,  // 13: hoptrace.v1.Subscribe.claims:type_name -> hoptrace.v1.Claim
+	7,  // 14: hoptrace.v1.Subscribe.claimed_keys:type_name -> hoptrace.v1.ClaimedKeys
+	9,  // 15: hoptrace.v1.Subscribe.address_checks:type_name -> hoptrace.v1.AddressCheck
+	25, // 16: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
+	26, // 17: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
+	27, // 18: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
+	23, // 19: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
+	27, // 20: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
+	23, // 21: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
+	23, // 22: hoptrace.v1.Claim.flow:type_name -> hoptrace.v1.NetworkFlow
+	23, // 23: hoptrace.v1.ClaimedKeys.flow:type_name -> hoptrace.v1.NetworkFlow
+	28, // 24: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
+	29, // 25: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
+	15, // 26: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
+	10, // 27: hoptrace.v1.HopStatus.claims:type_name -> hoptrace.v1.ClaimStatus
+	8,  // 28: hoptrace.v1.HopStatus.key_status:type_name -> hoptrace.v1.KeyStatus
+	30, // 29: hoptrace.v1.HopStatus.address_periods:type_name -> hoptrace.v1.AddressPeriod
+	4,  // 30: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
+	14, // 31: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
+	14, // 32: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
+	23, // 33: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
+	24, // 34: hoptrace.v1.EndedEpoch.receipt:type_name -> hoptrace.v1.SignedMessage
+	17, // 35: hoptrace.v1.CommittedGrants.samplers:type_name -> hoptrace.v1.CommittedSampler
+	3,  // 36: hoptrace.v1.CommittedSampler.selection:type_name -> hoptrace.v1.Sampler
+	26, // 37: hoptrace.v1.CommittedSampler.grants:type_name -> hoptrace.v1.Range
+	19, // 38: hoptrace.v1.UsageReceipt.usages:type_name -> hoptrace.v1.FinalUsage
+	26, // 39: hoptrace.v1.FinalUsage.used_ids:type_name -> hoptrace.v1.Range
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_agent_proto_init() }

@@ -373,6 +373,8 @@ type Evidence struct {
 	WaitsForLoss bool `protobuf:"varint,100,opt,name=waits_for_loss,json=waitsForLoss,proto3" json:"waits_for_loss,omitempty"`
 	// If the marks of a wildcard are sparse: one for each direction whose counters leave something open.
 	WildcardCoverages []*WildcardCoverage `protobuf:"bytes,101,rep,name=wildcard_coverages,json=wildcardCoverages,proto3" json:"wildcard_coverages,omitempty"`
+	// From format_version 6 on: one for each direction of a wildcard that has packets on connections without a mark.
+	DeliveryBalances []*DeliveryBalance `protobuf:"bytes,410,rep,name=delivery_balances,json=deliveryBalances,proto3" json:"delivery_balances,omitempty"`
 	// The pauses in which marking waited for packets that had vanished on a link, and after which it went on.
 	MarginPauses []*MarginPause `protobuf:"bytes,220,rep,name=margin_pauses,json=marginPauses,proto3" json:"margin_pauses,omitempty"`
 	// Set only if every marked packet was delivered, for hops and links whose counts miss packets.
@@ -660,6 +662,13 @@ func (x *Evidence) GetWaitsForLoss() bool {
 func (x *Evidence) GetWildcardCoverages() []*WildcardCoverage {
 	if x != nil {
 		return x.WildcardCoverages
+	}
+	return nil
+}
+
+func (x *Evidence) GetDeliveryBalances() []*DeliveryBalance {
+	if x != nil {
+		return x.DeliveryBalances
 	}
 	return nil
 }
@@ -1107,6 +1116,87 @@ func (x *WildcardCoverage) GetSharedLossSwitchId() string {
 	return ""
 }
 
+// DeliveryBalance compares all packets that the samplers of a direction matched with all that its last hops delivered.
+type DeliveryBalance struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Direction Direction              `protobuf:"varint,1,opt,name=direction,proto3,enum=hoptrace.v1.Direction" json:"direction,omitempty"`
+	// From the first mark until the end of marking.
+	EnteredCount uint64 `protobuf:"varint,2,opt,name=entered_count,json=enteredCount,proto3" json:"entered_count,omitempty"`
+	// Those that no flow counter covers, and that the delivery counters do not account for.
+	UnverifiedCount uint64 `protobuf:"varint,3,opt,name=unverified_count,json=unverifiedCount,proto3" json:"unverified_count,omitempty"`
+	// A switch that delivered marks without counting the other deliveries.
+	UncountedSwitchId string `protobuf:"bytes,4,opt,name=uncounted_switch_id,json=uncountedSwitchId,proto3" json:"uncounted_switch_id,omitempty"`
+	// The delivery counters match other packets too, and no hop counters take their place.
+	HasOtherFlows bool `protobuf:"varint,5,opt,name=has_other_flows,json=hasOtherFlows,proto3" json:"has_other_flows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeliveryBalance) Reset() {
+	*x = DeliveryBalance{}
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliveryBalance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliveryBalance) ProtoMessage() {}
+
+func (x *DeliveryBalance) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliveryBalance.ProtoReflect.Descriptor instead.
+func (*DeliveryBalance) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DeliveryBalance) GetDirection() Direction {
+	if x != nil {
+		return x.Direction
+	}
+	return Direction_direction_unspecified
+}
+
+func (x *DeliveryBalance) GetEnteredCount() uint64 {
+	if x != nil {
+		return x.EnteredCount
+	}
+	return 0
+}
+
+func (x *DeliveryBalance) GetUnverifiedCount() uint64 {
+	if x != nil {
+		return x.UnverifiedCount
+	}
+	return 0
+}
+
+func (x *DeliveryBalance) GetUncountedSwitchId() string {
+	if x != nil {
+		return x.UncountedSwitchId
+	}
+	return ""
+}
+
+func (x *DeliveryBalance) GetHasOtherFlows() bool {
+	if x != nil {
+		return x.HasOtherFlows
+	}
+	return false
+}
+
 // Destination is the NICs to which the inventory assigns the destination of a direction.
 type Destination struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1125,7 +1215,7 @@ type Destination struct {
 
 func (x *Destination) Reset() {
 	*x = Destination{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1227,7 @@ func (x *Destination) String() string {
 func (*Destination) ProtoMessage() {}
 
 func (x *Destination) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[7]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1240,7 @@ func (x *Destination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Destination.ProtoReflect.Descriptor instead.
 func (*Destination) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{7}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Destination) GetDirection() Direction {
@@ -1221,7 +1311,7 @@ type ReplyCoverage struct {
 
 func (x *ReplyCoverage) Reset() {
 	*x = ReplyCoverage{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1323,7 @@ func (x *ReplyCoverage) String() string {
 func (*ReplyCoverage) ProtoMessage() {}
 
 func (x *ReplyCoverage) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[8]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1336,7 @@ func (x *ReplyCoverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyCoverage.ProtoReflect.Descriptor instead.
 func (*ReplyCoverage) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{8}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplyCoverage) GetWatchedDeliveryCounts() []uint32 {
@@ -1350,7 +1440,7 @@ type CountBalance struct {
 
 func (x *CountBalance) Reset() {
 	*x = CountBalance{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1452,7 @@ func (x *CountBalance) String() string {
 func (*CountBalance) ProtoMessage() {}
 
 func (x *CountBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1465,7 @@ func (x *CountBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountBalance.ProtoReflect.Descriptor instead.
 func (*CountBalance) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CountBalance) GetDirection() Direction {
@@ -1513,7 +1603,7 @@ type MarkPeriod struct {
 
 func (x *MarkPeriod) Reset() {
 	*x = MarkPeriod{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1615,7 @@ func (x *MarkPeriod) String() string {
 func (*MarkPeriod) ProtoMessage() {}
 
 func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1628,7 @@ func (x *MarkPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkPeriod.ProtoReflect.Descriptor instead.
 func (*MarkPeriod) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MarkPeriod) GetDirection() Direction {
@@ -1603,7 +1693,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1705,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1718,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Origin) GetDirection() Direction {
@@ -1727,7 +1817,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1829,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1842,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Grant) GetOriginIndex() uint32 {
@@ -1821,7 +1911,7 @@ type HopEvidence struct {
 
 func (x *HopEvidence) Reset() {
 	*x = HopEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1923,7 @@ func (x *HopEvidence) String() string {
 func (*HopEvidence) ProtoMessage() {}
 
 func (x *HopEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1936,7 @@ func (x *HopEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEvidence.ProtoReflect.Descriptor instead.
 func (*HopEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HopEvidence) GetSwitchId() string {
@@ -1979,7 +2069,7 @@ type EpochEvidence struct {
 
 func (x *EpochEvidence) Reset() {
 	*x = EpochEvidence{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2081,7 @@ func (x *EpochEvidence) String() string {
 func (*EpochEvidence) ProtoMessage() {}
 
 func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2094,7 @@ func (x *EpochEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEvidence.ProtoReflect.Descriptor instead.
 func (*EpochEvidence) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EpochEvidence) GetSwitchId() string {
@@ -2149,7 +2239,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2251,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2264,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClockSample) GetRequestTime() int64 {
@@ -2218,7 +2308,7 @@ type Trail struct {
 
 func (x *Trail) Reset() {
 	*x = Trail{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2320,7 @@ func (x *Trail) String() string {
 func (*Trail) ProtoMessage() {}
 
 func (x *Trail) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2333,7 @@ func (x *Trail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trail.ProtoReflect.Descriptor instead.
 func (*Trail) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Trail) GetPacketIds() []byte {
@@ -2308,7 +2398,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2410,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2423,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Step) GetEpochIndex() uint32 {
@@ -2501,7 +2591,7 @@ type SlowLink struct {
 
 func (x *SlowLink) Reset() {
 	*x = SlowLink{}
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2603,7 @@ func (x *SlowLink) String() string {
 func (*SlowLink) ProtoMessage() {}
 
 func (x *SlowLink) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_evidence_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_evidence_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2616,7 @@ func (x *SlowLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowLink.ProtoReflect.Descriptor instead.
 func (*SlowLink) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{18}
+	return file_hoptrace_v1_evidence_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SlowLink) GetFromSwitchId() string {
@@ -2554,7 +2644,7 @@ var File_hoptrace_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\x1a\x1ahoptrace/v1/underlay.proto\"\xad\x0f\n" +
+	"\x1ahoptrace/v1/evidence.proto\x12\vhoptrace.v1\x1a\x18hoptrace/v1/record.proto\x1a\x1ahoptrace/v1/underlay.proto\"\xf9\x0f\n" +
 	"\bEvidence\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x1d\n" +
@@ -2595,7 +2685,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x0fsole_gateway_id\x183 \x01(\tR\rsoleGatewayId\x120\n" +
 	"\x14has_unverified_ports\x18< \x01(\bR\x12hasUnverifiedPorts\x12$\n" +
 	"\x0ewaits_for_loss\x18d \x01(\bR\fwaitsForLoss\x12L\n" +
-	"\x12wildcard_coverages\x18e \x03(\v2\x1d.hoptrace.v1.WildcardCoverageR\x11wildcardCoverages\x12>\n" +
+	"\x12wildcard_coverages\x18e \x03(\v2\x1d.hoptrace.v1.WildcardCoverageR\x11wildcardCoverages\x12J\n" +
+	"\x11delivery_balances\x18\x9a\x03 \x03(\v2\x1c.hoptrace.v1.DeliveryBalanceR\x10deliveryBalances\x12>\n" +
 	"\rmargin_pauses\x18\xdc\x01 \x03(\v2\x18.hoptrace.v1.MarginPauseR\fmarginPauses\x12C\n" +
 	"\x0funmarked_losses\x18\xfa\x01 \x03(\v2\x19.hoptrace.v1.UnmarkedLossR\x0eunmarkedLosses\x12;\n" +
 	"\fmarked_flows\x18\xf2\x02 \x03(\v2\x17.hoptrace.v1.MarkedFlowR\vmarkedFlows\x12<\n" +
@@ -2631,7 +2722,13 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x10WildcardCoverage\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12.\n" +
 	"\x13uncounted_switch_id\x18\x02 \x01(\tR\x11uncountedSwitchId\x121\n" +
-	"\x15shared_loss_switch_id\x18\x03 \x01(\tR\x12sharedLossSwitchId\"\xe0\x01\n" +
+	"\x15shared_loss_switch_id\x18\x03 \x01(\tR\x12sharedLossSwitchId\"\xef\x01\n" +
+	"\x0fDeliveryBalance\x124\n" +
+	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12#\n" +
+	"\rentered_count\x18\x02 \x01(\x04R\fenteredCount\x12)\n" +
+	"\x10unverified_count\x18\x03 \x01(\x04R\x0funverifiedCount\x12.\n" +
+	"\x13uncounted_switch_id\x18\x04 \x01(\tR\x11uncountedSwitchId\x12&\n" +
+	"\x0fhas_other_flows\x18\x05 \x01(\bR\rhasOtherFlows\"\xe0\x01\n" +
 	"\vDestination\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x14\n" +
@@ -2846,7 +2943,7 @@ func file_hoptrace_v1_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_hoptrace_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_hoptrace_v1_evidence_proto_goTypes = []any{
 	(CountScope)(0),          // 0: hoptrace.v1.CountScope
 	(MarkCheck)(0),           // 1: hoptrace.v1.MarkCheck
@@ -2859,84 +2956,87 @@ var file_hoptrace_v1_evidence_proto_goTypes = []any{
 	(*FingerprintMatch)(nil), // 8: hoptrace.v1.FingerprintMatch
 	(*MarginPause)(nil),      // 9: hoptrace.v1.MarginPause
 	(*WildcardCoverage)(nil), // 10: hoptrace.v1.WildcardCoverage
-	(*Destination)(nil),      // 11: hoptrace.v1.Destination
-	(*ReplyCoverage)(nil),    // 12: hoptrace.v1.ReplyCoverage
-	(*CountBalance)(nil),     // 13: hoptrace.v1.CountBalance
-	(*MarkPeriod)(nil),       // 14: hoptrace.v1.MarkPeriod
-	(*Origin)(nil),           // 15: hoptrace.v1.Origin
-	(*Grant)(nil),            // 16: hoptrace.v1.Grant
-	(*HopEvidence)(nil),      // 17: hoptrace.v1.HopEvidence
-	(*EpochEvidence)(nil),    // 18: hoptrace.v1.EpochEvidence
-	(*ClockSample)(nil),      // 19: hoptrace.v1.ClockSample
-	(*Trail)(nil),            // 20: hoptrace.v1.Trail
-	(*Step)(nil),             // 21: hoptrace.v1.Step
-	(*SlowLink)(nil),         // 22: hoptrace.v1.SlowLink
-	(*Event)(nil),            // 23: hoptrace.v1.Event
-	(*NetworkFlow)(nil),      // 24: hoptrace.v1.NetworkFlow
-	(*Interval)(nil),         // 25: hoptrace.v1.Interval
-	(*LinkHeaders)(nil),      // 26: hoptrace.v1.LinkHeaders
-	(Link)(0),                // 27: hoptrace.v1.Link
-	(*Flow)(nil),             // 28: hoptrace.v1.Flow
-	(*Drop)(nil),             // 29: hoptrace.v1.Drop
-	(*Range)(nil),            // 30: hoptrace.v1.Range
-	(*PacketFilter)(nil),     // 31: hoptrace.v1.PacketFilter
-	(ArmState)(0),            // 32: hoptrace.v1.ArmState
-	(*SamplerStatus)(nil),    // 33: hoptrace.v1.SamplerStatus
-	(*Watermark)(nil),        // 34: hoptrace.v1.Watermark
-	(*Gap)(nil),              // 35: hoptrace.v1.Gap
-	(*CounterReading)(nil),   // 36: hoptrace.v1.CounterReading
+	(*DeliveryBalance)(nil),  // 11: hoptrace.v1.DeliveryBalance
+	(*Destination)(nil),      // 12: hoptrace.v1.Destination
+	(*ReplyCoverage)(nil),    // 13: hoptrace.v1.ReplyCoverage
+	(*CountBalance)(nil),     // 14: hoptrace.v1.CountBalance
+	(*MarkPeriod)(nil),       // 15: hoptrace.v1.MarkPeriod
+	(*Origin)(nil),           // 16: hoptrace.v1.Origin
+	(*Grant)(nil),            // 17: hoptrace.v1.Grant
+	(*HopEvidence)(nil),      // 18: hoptrace.v1.HopEvidence
+	(*EpochEvidence)(nil),    // 19: hoptrace.v1.EpochEvidence
+	(*ClockSample)(nil),      // 20: hoptrace.v1.ClockSample
+	(*Trail)(nil),            // 21: hoptrace.v1.Trail
+	(*Step)(nil),             // 22: hoptrace.v1.Step
+	(*SlowLink)(nil),         // 23: hoptrace.v1.SlowLink
+	(*Event)(nil),            // 24: hoptrace.v1.Event
+	(*NetworkFlow)(nil),      // 25: hoptrace.v1.NetworkFlow
+	(*Interval)(nil),         // 26: hoptrace.v1.Interval
+	(*LinkHeaders)(nil),      // 27: hoptrace.v1.LinkHeaders
+	(Link)(0),                // 28: hoptrace.v1.Link
+	(*Flow)(nil),             // 29: hoptrace.v1.Flow
+	(*Drop)(nil),             // 30: hoptrace.v1.Drop
+	(*Range)(nil),            // 31: hoptrace.v1.Range
+	(*PacketFilter)(nil),     // 32: hoptrace.v1.PacketFilter
+	(ArmState)(0),            // 33: hoptrace.v1.ArmState
+	(*SamplerStatus)(nil),    // 34: hoptrace.v1.SamplerStatus
+	(*Watermark)(nil),        // 35: hoptrace.v1.Watermark
+	(*Gap)(nil),              // 36: hoptrace.v1.Gap
+	(*CounterReading)(nil),   // 37: hoptrace.v1.CounterReading
 }
 var file_hoptrace_v1_evidence_proto_depIdxs = []int32{
 	2,  // 0: hoptrace.v1.Evidence.end_cause:type_name -> hoptrace.v1.EndCause
-	15, // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
-	16, // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
-	17, // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
-	18, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
-	23, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
-	24, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
-	20, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
-	22, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
-	25, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
-	13, // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
-	14, // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
-	12, // 12: hoptrace.v1.Evidence.reply_coverage:type_name -> hoptrace.v1.ReplyCoverage
-	11, // 13: hoptrace.v1.Evidence.destinations:type_name -> hoptrace.v1.Destination
+	16, // 1: hoptrace.v1.Evidence.origins:type_name -> hoptrace.v1.Origin
+	17, // 2: hoptrace.v1.Evidence.grants:type_name -> hoptrace.v1.Grant
+	18, // 3: hoptrace.v1.Evidence.hops:type_name -> hoptrace.v1.HopEvidence
+	19, // 4: hoptrace.v1.Evidence.epochs:type_name -> hoptrace.v1.EpochEvidence
+	24, // 5: hoptrace.v1.Evidence.events:type_name -> hoptrace.v1.Event
+	25, // 6: hoptrace.v1.Evidence.flows:type_name -> hoptrace.v1.NetworkFlow
+	21, // 7: hoptrace.v1.Evidence.trails:type_name -> hoptrace.v1.Trail
+	23, // 8: hoptrace.v1.Evidence.slow_links:type_name -> hoptrace.v1.SlowLink
+	26, // 9: hoptrace.v1.Evidence.tracer_outages:type_name -> hoptrace.v1.Interval
+	14, // 10: hoptrace.v1.Evidence.balances:type_name -> hoptrace.v1.CountBalance
+	15, // 11: hoptrace.v1.Evidence.mark_periods:type_name -> hoptrace.v1.MarkPeriod
+	13, // 12: hoptrace.v1.Evidence.reply_coverage:type_name -> hoptrace.v1.ReplyCoverage
+	12, // 13: hoptrace.v1.Evidence.destinations:type_name -> hoptrace.v1.Destination
 	10, // 14: hoptrace.v1.Evidence.wildcard_coverages:type_name -> hoptrace.v1.WildcardCoverage
-	9,  // 15: hoptrace.v1.Evidence.margin_pauses:type_name -> hoptrace.v1.MarginPause
-	7,  // 16: hoptrace.v1.Evidence.unmarked_losses:type_name -> hoptrace.v1.UnmarkedLoss
-	6,  // 17: hoptrace.v1.Evidence.marked_flows:type_name -> hoptrace.v1.MarkedFlow
-	26, // 18: hoptrace.v1.Evidence.link_headers:type_name -> hoptrace.v1.LinkHeaders
-	5,  // 19: hoptrace.v1.Evidence.sent_tunnels:type_name -> hoptrace.v1.SentTunnel
-	27, // 20: hoptrace.v1.SentTunnel.link:type_name -> hoptrace.v1.Link
-	28, // 21: hoptrace.v1.MarkedFlow.flow:type_name -> hoptrace.v1.Flow
-	25, // 22: hoptrace.v1.UnmarkedLoss.interval:type_name -> hoptrace.v1.Interval
-	29, // 23: hoptrace.v1.UnmarkedLoss.drop:type_name -> hoptrace.v1.Drop
-	8,  // 24: hoptrace.v1.UnmarkedLoss.matches:type_name -> hoptrace.v1.FingerprintMatch
-	3,  // 25: hoptrace.v1.WildcardCoverage.direction:type_name -> hoptrace.v1.Direction
-	3,  // 26: hoptrace.v1.Destination.direction:type_name -> hoptrace.v1.Direction
-	3,  // 27: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
-	0,  // 28: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
-	3,  // 29: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
-	25, // 30: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
-	30, // 31: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
-	3,  // 32: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
-	28, // 33: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
-	31, // 34: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
-	30, // 35: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
-	32, // 36: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
-	33, // 37: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
-	19, // 38: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
-	34, // 39: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
-	35, // 40: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
-	30, // 41: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
-	36, // 42: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
-	21, // 43: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
-	1,  // 44: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	11, // 15: hoptrace.v1.Evidence.delivery_balances:type_name -> hoptrace.v1.DeliveryBalance
+	9,  // 16: hoptrace.v1.Evidence.margin_pauses:type_name -> hoptrace.v1.MarginPause
+	7,  // 17: hoptrace.v1.Evidence.unmarked_losses:type_name -> hoptrace.v1.UnmarkedLoss
+	6,  // 18: hoptrace.v1.Evidence.marked_flows:type_name -> hoptrace.v1.MarkedFlow
+	27, // 19: hoptrace.v1.Evidence.link_headers:type_name -> hoptrace.v1.LinkHeaders
+	5,  // 20: hoptrace.v1.Evidence.sent_tunnels:type_name -> hoptrace.v1.SentTunnel
+	28, // 21: hoptrace.v1.SentTunnel.link:type_name -> hoptrace.v1.Link
+	29, // 22: hoptrace.v1.MarkedFlow.flow:type_name -> hoptrace.v1.Flow
+	26, // 23: hoptrace.v1.UnmarkedLoss.interval:type_name -> hoptrace.v1.Interval
+	30, // 24: hoptrace.v1.UnmarkedLoss.drop:type_name -> hoptrace.v1.Drop
+	8,  // 25: hoptrace.v1.UnmarkedLoss.matches:type_name -> hoptrace.v1.FingerprintMatch
+	3,  // 26: hoptrace.v1.WildcardCoverage.direction:type_name -> hoptrace.v1.Direction
+	3,  // 27: hoptrace.v1.DeliveryBalance.direction:type_name -> hoptrace.v1.Direction
+	3,  // 28: hoptrace.v1.Destination.direction:type_name -> hoptrace.v1.Direction
+	3,  // 29: hoptrace.v1.CountBalance.direction:type_name -> hoptrace.v1.Direction
+	0,  // 30: hoptrace.v1.CountBalance.scope:type_name -> hoptrace.v1.CountScope
+	3,  // 31: hoptrace.v1.MarkPeriod.direction:type_name -> hoptrace.v1.Direction
+	26, // 32: hoptrace.v1.MarkPeriod.interval:type_name -> hoptrace.v1.Interval
+	31, // 33: hoptrace.v1.MarkPeriod.packet_ids:type_name -> hoptrace.v1.Range
+	3,  // 34: hoptrace.v1.Origin.direction:type_name -> hoptrace.v1.Direction
+	29, // 35: hoptrace.v1.Origin.selector:type_name -> hoptrace.v1.Flow
+	32, // 36: hoptrace.v1.Origin.filter:type_name -> hoptrace.v1.PacketFilter
+	31, // 37: hoptrace.v1.Grant.packet_ids:type_name -> hoptrace.v1.Range
+	33, // 38: hoptrace.v1.HopEvidence.state:type_name -> hoptrace.v1.ArmState
+	34, // 39: hoptrace.v1.HopEvidence.samplers:type_name -> hoptrace.v1.SamplerStatus
+	20, // 40: hoptrace.v1.EpochEvidence.clock_samples:type_name -> hoptrace.v1.ClockSample
+	35, // 41: hoptrace.v1.EpochEvidence.watermark:type_name -> hoptrace.v1.Watermark
+	36, // 42: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
+	31, // 43: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
+	37, // 44: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
+	22, // 45: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
+	1,  // 46: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_evidence_proto_init() }
@@ -2946,15 +3046,15 @@ func file_hoptrace_v1_evidence_proto_init() {
 	}
 	file_hoptrace_v1_record_proto_init()
 	file_hoptrace_v1_underlay_proto_init()
-	file_hoptrace_v1_evidence_proto_msgTypes[13].OneofWrappers = []any{}
 	file_hoptrace_v1_evidence_proto_msgTypes[14].OneofWrappers = []any{}
+	file_hoptrace_v1_evidence_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_evidence_proto_rawDesc), len(file_hoptrace_v1_evidence_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1315,6 +1315,8 @@ type Watermark struct {
 	ReceiveDropPeriods []*Interval `protobuf:"bytes,40,rep,name=receive_drop_periods,json=receiveDropPeriods,proto3" json:"receive_drop_periods,omitempty"`
 	// Set only by an agent with HopStatus.counts_hops.
 	HopReadings []*HopReading `protobuf:"bytes,100,rep,name=hop_readings,json=hopReadings,proto3" json:"hop_readings,omitempty"`
+	// Those of the live Subscribe.delivery_counters. Each was read at its read_time. Other flows can match them, so they are not stored.
+	DeliveryReadings []*CounterReading `protobuf:"bytes,410,rep,name=delivery_readings,json=deliveryReadings,proto3" json:"delivery_readings,omitempty"`
 	// See FingerprintQuery. A collector must remove them from all that it stores.
 	FingerprintAnswers []*FingerprintAnswer `protobuf:"bytes,11,rep,name=fingerprint_answers,json=fingerprintAnswers,proto3" json:"fingerprint_answers,omitempty"`
 	// The latest periods of each AddressCheck, oldest first.
@@ -1437,6 +1439,13 @@ func (x *Watermark) GetReceiveDropPeriods() []*Interval {
 func (x *Watermark) GetHopReadings() []*HopReading {
 	if x != nil {
 		return x.HopReadings
+	}
+	return nil
+}
+
+func (x *Watermark) GetDeliveryReadings() []*CounterReading {
+	if x != nil {
+		return x.DeliveryReadings
 	}
 	return nil
 }
@@ -2767,7 +2776,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\vflow_counts\x18\r \x03(\x04R\n" +
 	"flowCounts\x12\"\n" +
 	"\ffingerprints\x18\x0e \x03(\aR\ffingerprints\x124\n" +
-	"\areceipt\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\areceipt\"\xf8\x06\n" +
+	"\areceipt\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\areceipt\"\xc3\a\n" +
 	"\tWatermark\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x126\n" +
@@ -2781,7 +2790,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\tread_time\x18\n" +
 	" \x01(\x03R\breadTime\x12G\n" +
 	"\x14receive_drop_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\x12receiveDropPeriods\x12:\n" +
-	"\fhop_readings\x18d \x03(\v2\x17.hoptrace.v1.HopReadingR\vhopReadings\x12O\n" +
+	"\fhop_readings\x18d \x03(\v2\x17.hoptrace.v1.HopReadingR\vhopReadings\x12I\n" +
+	"\x11delivery_readings\x18\x9a\x03 \x03(\v2\x1b.hoptrace.v1.CounterReadingR\x10deliveryReadings\x12O\n" +
 	"\x13fingerprint_answers\x18\v \x03(\v2\x1e.hoptrace.v1.FingerprintAnswerR\x12fingerprintAnswers\x12D\n" +
 	"\x0faddress_periods\x18\x82\x01 \x03(\v2\x1a.hoptrace.v1.AddressPeriodR\x0eaddressPeriods\x12$\n" +
 	"\rrequires_keys\x18\xec\x04 \x01(\bR\frequiresKeys\x125\n" +
@@ -3046,25 +3056,26 @@ var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	20, // 15: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
 	27, // 16: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
 	19, // 17: hoptrace.v1.Watermark.hop_readings:type_name -> hoptrace.v1.HopReading
-	18, // 18: hoptrace.v1.Watermark.fingerprint_answers:type_name -> hoptrace.v1.FingerprintAnswer
-	17, // 19: hoptrace.v1.Watermark.address_periods:type_name -> hoptrace.v1.AddressPeriod
-	14, // 20: hoptrace.v1.Watermark.reception:type_name -> hoptrace.v1.Reception
-	15, // 21: hoptrace.v1.Reception.ports:type_name -> hoptrace.v1.WatchedPort
-	16, // 22: hoptrace.v1.Reception.senders:type_name -> hoptrace.v1.WatchedSender
-	1,  // 23: hoptrace.v1.WatchedPort.link:type_name -> hoptrace.v1.Link
-	27, // 24: hoptrace.v1.AddressPeriod.unanswered:type_name -> hoptrace.v1.Interval
-	21, // 25: hoptrace.v1.FlowReading.discards:type_name -> hoptrace.v1.DiscardCount
-	9,  // 26: hoptrace.v1.DiscardCount.drop:type_name -> hoptrace.v1.Drop
-	5,  // 27: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
-	27, // 28: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
-	23, // 29: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
-	23, // 30: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
-	23, // 31: hoptrace.v1.SamplerStatus.enclosed_matches:type_name -> hoptrace.v1.MatchCounts
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	25, // 18: hoptrace.v1.Watermark.delivery_readings:type_name -> hoptrace.v1.CounterReading
+	18, // 19: hoptrace.v1.Watermark.fingerprint_answers:type_name -> hoptrace.v1.FingerprintAnswer
+	17, // 20: hoptrace.v1.Watermark.address_periods:type_name -> hoptrace.v1.AddressPeriod
+	14, // 21: hoptrace.v1.Watermark.reception:type_name -> hoptrace.v1.Reception
+	15, // 22: hoptrace.v1.Reception.ports:type_name -> hoptrace.v1.WatchedPort
+	16, // 23: hoptrace.v1.Reception.senders:type_name -> hoptrace.v1.WatchedSender
+	1,  // 24: hoptrace.v1.WatchedPort.link:type_name -> hoptrace.v1.Link
+	27, // 25: hoptrace.v1.AddressPeriod.unanswered:type_name -> hoptrace.v1.Interval
+	21, // 26: hoptrace.v1.FlowReading.discards:type_name -> hoptrace.v1.DiscardCount
+	9,  // 27: hoptrace.v1.DiscardCount.drop:type_name -> hoptrace.v1.Drop
+	5,  // 28: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
+	27, // 29: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
+	23, // 30: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
+	23, // 31: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
+	23, // 32: hoptrace.v1.SamplerStatus.enclosed_matches:type_name -> hoptrace.v1.MatchCounts
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_record_proto_init() }

@@ -71,7 +71,7 @@ type tunnelCounterTable struct {
 	maskUserCounts [maxShapeCount]int
 }
 
-// TunnelCounter counts the packets of some flows on the tunnels to a peer, or those without a valid mark from it.
+// TunnelCounter counts the packets of some flows on the tunnels to a peer, those without a valid mark from it, or those to a port.
 type TunnelCounter struct {
 	hooks  *Hooks
 	points []Point
@@ -87,16 +87,31 @@ func (h *Hooks) AddTunnelCounter(addresses []netip.Addr, isSent bool, flows []fl
 			if isSent {
 				point.IsLeaving = 1
 			}
-			var mask *Tuple
-			if selectors != nil && (!selectors[index].Source.IsSingleIP() || !selectors[index].Destination.IsSingleIP()) {
-				mask = new(makeMask(selectors[index]))
-			}
-			if err := c.addPoint(point, mask); err != nil {
+			if err := c.addPoint(point, findPrefixMask(selectors, index)); err != nil {
 				return nil, errors.Join(err, c.Close())
 			}
 		}
 	}
 	return c, nil
+}
+
+// AddDeliveryCounter is AddTunnelCounter for the packets that the port with portIndex accepts.
+func (h *Hooks) AddDeliveryCounter(portIndex uint32, flows []flow.Tuple, selectors []flow.Selector) (*TunnelCounter, error) {
+	c := &TunnelCounter{hooks: h}
+	for index, tuple := range flows {
+		if err := c.addPoint(Point{Tuple: makeTuple(tuple), PortIndex: portIndex, IsLeaving: 1}, findPrefixMask(selectors, index)); err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
+	}
+	return c, nil
+}
+
+// findPrefixMask returns the mask of selectors[index] if that has a prefix, and otherwise nil. selectors may be nil.
+func findPrefixMask(selectors []flow.Selector, index int) *Tuple {
+	if selectors == nil || (selectors[index].Source.IsSingleIP() && selectors[index].Destination.IsSingleIP()) {
+		return nil
+	}
+	return new(makeMask(selectors[index]))
 }
 
 // findMaskLocked returns the index of mask in globals.PrefixMasks, where it takes an unused element if necessary.
