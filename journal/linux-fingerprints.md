@@ -19,7 +19,7 @@ Go reads the mapped memory only when a collector asks. The buckets are per CPU, 
 - The reader checks the head again after it has copied an entry, so it never uses a torn one.
 - A packet whose bytes cannot be hashed leaves an entry with the fingerprint 0, which ends the complete period of its link only.
 - A departure counts after the driver has accepted it. Counting before the qdisc would turn a queue drop into a link's loss. A skipped tracepoint only lowers the departures, which names nobody.
-- A tracepoint can read only a buffer's linear part, so the egress program pulls the 32 hashed bytes there.
+- A tracepoint can read only a buffer's linear part, so the egress program leaves it a copy of the bytes beyond. Pulling them there [crashed the kernel](bugs/sctp-trace-panics-host-kernel.md).
 
 ## Cost
 

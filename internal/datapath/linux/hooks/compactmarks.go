@@ -197,7 +197,9 @@ func (a assembler) followCompactArrival(p *parser, event bpf.Memory, reported bp
 			a.Block(func(bpf.Label) {
 				nextTime, now := bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), unfollowed).Field("NextCompactTime"), event.Field("Time")
 				// The TTL is part of the tunnel metadata. If it differed, receive offload would let later segments overtake this one.
-				a.setOuterLifetime(p, event, event.Field("OuterLifetime").Add(event.Field("OrdinaryLifetime")).Plus(-mark.CompactTTL))
+				a.If(bpf.Any(bpf.SocketBuffer("SegmentationSize").Is(0), event.Field("Protocol").Is(unix.IPPROTO_TCP)), func() {
+					a.setOuterLifetime(p, event, event.Field("OuterLifetime").Add(event.Field("OrdinaryLifetime")).Plus(-mark.CompactTTL))
+				})
 				// Receive offload may have joined consecutive marked segments, which one slot cannot follow.
 				a.JumpIf(unfollowed, nextTime.IsAbove(now.Add(bpf.Constant(compactArrivalBurst))), event.Field("Fingerprint").Is(0), isOffloaded(event))
 				a.If(nextTime.IsBelow(now), func() { a.Set(nextTime, now) })

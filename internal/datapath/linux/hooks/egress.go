@@ -115,9 +115,8 @@ func (a assembler) buildEgress(isUnderlay bool) {
 		}
 		p.parseFrame(event)
 		a.countPackets(p, event, bpf.Context(), bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
-		if a.Set(event.Field("IsLeaving"), bpf.Constant(1)); isUnderlay {
-			a.pullHashedBytes(p)
-		}
+		a.Set(event.Field("IsLeaving"), bpf.Constant(1))
+		a.copyPagedHeaders(p, event)
 		a.Block(func(unmarked bpf.Label) {
 			found := a.findOwnSlot(event, socketMark, unmarked)
 			a.hideFromVerifier(event)

@@ -1,7 +1,6 @@
 package hooks
 
 import (
-	"github.com/cilium/ebpf/asm"
 	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/fingerprint"
@@ -82,17 +81,5 @@ func (a assembler) setFingerprint(p *parser, event bpf.Memory) {
 		})
 		state := mixBytes(bpf.Constant(uint64(fingerprint.Multiplier)), event.Field("Source"), event.Field("Destination"), hashed)
 		a.Set(event.Field("Fingerprint"), mixWord(mixWord(state, lastWord), bpf.Constant(0)).Add(sequence))
-	})
-}
-
-// pullHashedBytes moves the bytes that setFingerprint reads into the linear part of the packet that p, the parser of a tc program,
-// has parsed last. A tracepoint can read only that part. The packet's bytes do not change. A segmentation buffer is left alone:
-// its layout can define its segments, and the kernel panics if that has changed.
-func (a assembler) pullHashedBytes(p *parser) {
-	a.If(bpf.SocketBuffer("SegmentationSize").Is(0), func() {
-		size := a.Save(p.offset.Plus(fingerprint.PayloadSize))
-		a.If(size.IsAbove(bpf.SocketBuffer("Length")), func() { a.Set(size, bpf.SocketBuffer("Length")) })
-		// Adding size to a pointer would make the verifier follow each value of the offset.
-		a.If(size.IsAbove(bpf.SocketBuffer("DataEnd").Subtract(bpf.SocketBuffer("Data"))), func() { a.Run(asm.FnSkbPullData, bpf.Context(), size) })
 	})
 }

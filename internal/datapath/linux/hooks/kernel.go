@@ -25,9 +25,9 @@ type kernelLayout struct {
 	// These are offsets in struct dst_entry.
 	routeError, routeFlags int
 	// These are offsets in struct skb_shared_info, net_device and net.
-	segmentationSize, segmentationType, deviceIndex, deviceState, deviceMTU, deviceNamespace, namespaceCookie int
-	queues                                                                                                    queueLayout
-	drops                                                                                                     dropLayout
+	segmentationSize, segmentationType, segmentCount, deviceIndex, deviceState, deviceMTU, deviceNamespace, namespaceCookie int
+	queues                                                                                                                  queueLayout
+	drops                                                                                                                   dropLayout
 	// reasonNames and subsystemNames are the enumerators of drop reasons without their prefixes. Their numbers change
 	// between versions.
 	reasonNames, subsystemNames map[uint32]string
@@ -70,7 +70,7 @@ func loadKernelLayout() (*kernelLayout, error) {
 		pagedLength: findOffset("sk_buff", "data_len"), head: findOffset("sk_buff", "head"), data: findOffset("sk_buff", "data"),
 		tail: findOffset("sk_buff", "tail"), end: findOffset("sk_buff", "end"), networkHeader: findOffset("sk_buff", "network_header"),
 		connection: findOffset("sk_buff", "_nfct"), inputIndex: findOffset("sk_buff", "skb_iif"), innerTransportHeader: findOffset("sk_buff", "inner_transport_header"),
-		segmentationSize: findOffset("skb_shared_info", "gso_size"), segmentationType: findOffset("skb_shared_info", "gso_type"),
+		segmentationSize: findOffset("skb_shared_info", "gso_size"), segmentationType: findOffset("skb_shared_info", "gso_type"), segmentCount: findOffset("skb_shared_info", "gso_segs"),
 		deviceIndex: findOffset("net_device", "ifindex"), deviceNamespace: findOffset("net_device", "nd_net"),
 		deviceState: findOffset("net_device", "state"), namespaceCookie: findOffset("net", "net_cookie"),
 		route: findOffset("sk_buff", "_skb_refdst"), routeError: findOffset("dst_entry", "error"), routeFlags: findOffset("dst_entry", "flags"),

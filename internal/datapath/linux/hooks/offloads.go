@@ -7,6 +7,8 @@ import (
 )
 
 const (
+	// unevenSegmentationSize is GSO_BY_FRAGS: the buffer is a list of segments of any sizes, which SCTP builds and counts.
+	unevenSegmentationSize = 0xFFFF
 	// fragmentationOffloadFlag is SKB_GSO_UDP.
 	fragmentationOffloadFlag = 1 << 16
 	// tcpOffloadFlags are SKB_GSO_TCPV4 and SKB_GSO_TCPV6.
@@ -24,6 +26,10 @@ func readSharedInfo[Field uint16 | uint32](a assembler, buffer bpf.Value, offset
 // one datagram, which counts once.
 func (a assembler) countPackets(p *parser, event bpf.Memory, buffer bpf.Value, bufferLength bpf.Operand, segmentationSize bpf.Memory) {
 	a.Block(func(end bpf.Label) {
+		a.If(segmentationSize.Is(unevenSegmentationSize), func() {
+			a.Set(event.Field("SegmentCount"), readSharedInfo[uint16](a, buffer, a.kernel.segmentCount))
+			a.Jump(end)
+		})
 		a.Block(func(segmented bpf.Label) {
 			a.JumpIf(segmented, segmentationSize.Is(0), event.Field("Protocol").IsNot(unix.IPPROTO_UDP))
 			a.JumpIf(segmented, readSharedInfo[uint32](a, buffer, a.kernel.segmentationType).Mask(fragmentationOffloadFlag).Is(0))

@@ -19,6 +19,7 @@ const (
 	maxTunnelCounterCount    = 1 << 16
 	maxFingerprintScopeCount = 1 << 17
 	maxDatagramCount         = 1 << 12
+	maxHeaderCopyCount       = 1 << 13
 	maxRequestCount          = 1 << 16
 	maxCompactKeyCount       = 1 << 19
 )
@@ -37,6 +38,8 @@ type tables struct {
 	flowCounters, tunnelCounters *ebpf.Map
 	// requests has the time of the most recently used requestKeys.
 	requests *ebpf.Map
+	// headerCopies has the most recent headerCopy values.
+	headerCopies *ebpf.Map
 	// compactKeys has the compactKeyUse of each compactKey. It evicts none.
 	compactKeys *ebpf.Map
 	// ringEntries has the entries of each ring of fingerprints in turn.
@@ -78,6 +81,7 @@ func (h *Hooks) createTables(config Config) (err error) {
 		slots:             create(describeTable[uint32, slot]("slots", ebpf.Array, h.socketMarkMask>>h.getSocketMarkShift()+1, 0)),
 		datagrams:         create(describeTable[datagramKey, markedDatagram]("datagrams", ebpf.LRUHash, maxDatagramCount, 0)),
 		requests:          create(describeTable[requestKey, uint64]("requests", ebpf.LRUHash, maxRequestCount, 0)),
+		headerCopies:      create(describeTable[headerCopyKey, headerCopy]("header_copies", ebpf.LRUHash, maxHeaderCopyCount, 0)),
 		compactKeys:       create(describeTable[compactKey, compactKeyUse]("compact_keys", ebpf.Hash, maxCompactKeyCount, onDemand)),
 		segmentStates:     create(describeTable[uint32, segmentState]("segments", ebpf.PerCPUArray, 1, 0)),
 		parserOffsets:     create(describeTable[uint32, uint64]("offsets", ebpf.PerCPUArray, 1, 0)),

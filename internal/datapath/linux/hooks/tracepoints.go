@@ -60,7 +60,7 @@ func (a assembler) readLeavingPacket(device bpf.Memory, untraced bpf.Label) bpf.
 		peek := a.newMemoryPeeker(data, linearSize)
 		a.IfElse(isUnderlay, func() { a.skipUntracedTunnelPacket(peek, untraced) }, func() { a.skipUntracedFrame(peek, bpf.Constant(0), interfaceIndex.Value, untraced) })
 	})
-	event, p := bpf.DeclareZero[Event](a.Builder), a.newMemoryParser(data, linearSize, untraced)
+	event, p := bpf.DeclareZero[Event](a.Builder), a.newTracepointParser(data, linearSize, untraced)
 	a.IfElse(isUnderlay, func() {
 		headerOffset, optionOffset := p.parseTunnel(a.getGlobals(), event, "Destination")
 		a.If(optionOffset.IsNot(0), func() { p.read(event.Field("SentMark"), optionOffset.Plus(optionHeaderSize)) })
