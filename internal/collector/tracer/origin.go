@@ -36,9 +36,10 @@ type origin struct {
 	hasLostTuple bool
 	// isMisplaced is set while the inventory has the port on another switch.
 	isMisplaced bool
-	// isClosed is set permanently once the sampler has closed in some epoch.
+	// isClosed is set permanently once the sampler has closed in some epoch. That was seen at closeTime.
 	isClosed   bool
 	closeState pb.SamplerState
+	closeTime  time.Duration
 
 	// sent is what the hop's latest request said.
 	sent      samplerSettings
@@ -108,7 +109,7 @@ func (o *origin) update(now time.Duration) {
 	}
 	o.hasMatched = o.hasMatched || (sampler.GetMatchedCount() > 0 && !o.mayPrecedeRequests())
 	if !o.isClosed && (fact.IsClosed(sampler.GetState()) || o.session.isReleased) {
-		o.isClosed, o.closeState = true, sampler.GetState()
+		o.isClosed, o.closeState, o.closeTime = true, sampler.GetState(), now
 	}
 }
 

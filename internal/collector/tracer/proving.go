@@ -123,9 +123,9 @@ func (a *evidenceAnalyzer) lacksLastRecords(s *session) bool {
 // isCurrent reports whether s has issued a watermark since the last packet was marked.
 func (a *evidenceAnalyzer) isCurrent(s *session) bool {
 	_, lastMarkTime := a.log.FindLastActivity()
-	hasHopCounters := len(s.epoch.Watermark().GetHopReadings()) > 0
-	if a.phase == proving && (hasHopCounters || a.hasSession(func(other *session) bool { return other.hasLostDeliveryCounts })) {
-		// Only hop counters, or the hops before that one, can still account for the packets after the last mark.
+	countsWildcard := len(s.epoch.Watermark().GetHopReadings())+len(s.deliveryCounters) > 0
+	if a.phase == proving && (countsWildcard || a.hasSession(func(other *session) bool { return other.hasLostDeliveryCounts })) {
+		// Only hop counters, delivery counters, or the hops before that one, can still account for the packets after the last mark.
 		lastMarkTime = max(lastMarkTime, a.termination.closeTime)
 	} else if a.hasOrigin(func(o *origin) bool { return o.sampler.GetMarkedCount() > 0 && a.awaitsLastMarks(o) }) {
 		lastMarkTime = a.termination.closeTime - timing.lastPacketMargin

@@ -33,6 +33,9 @@ type replyWatcher struct {
 // followDeliveries acts on the deliveries in a status of s.
 func (t *traceProgress) followDeliveries(s *session, deliveries []*pb.Departure) {
 	defer t.readReplyCounters(s, s.status)
+	if !t.plan.GetTraceReplies() {
+		return
+	}
 	for _, delivery := range deliveries {
 		o := t.findMarker(delivery.GetPacketId())
 		if o != nil && !o.isReply() && t.phase < attaching {

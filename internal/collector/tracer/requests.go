@@ -31,7 +31,7 @@ type subscription struct {
 
 func (t *Tracer) getDesiredSubscription(s *session) subscription {
 	desired := subscription{
-		flushInterval: timing.slowFlushInterval, leaseEnd: t.computeAttachmentEnd(), counterCount: len(s.counters) + s.replyCounterCount,
+		flushInterval: timing.slowFlushInterval, leaseEnd: t.computeAttachmentEnd(), counterCount: len(s.counters) + len(s.deliveryCounters) + s.replyCounterCount,
 		ringScopeCount: len(s.ringScopes), addressCheckCount: len(s.addressChecks),
 		reportsDepartures: s.departureTime != unset || t.links.standbyRings.isNeeded, recordLimit: t.admission.recordLimit, release: s.release,
 		queryCount: s.epoch.CountAskedQueries(), claimRevision: s.epoch.GetClaimRevision(),
@@ -180,7 +180,7 @@ func (t *Tracer) buildSubscribe(s *session) *pb.Subscribe {
 		Tag: t.plan.GetTag(), DriverId: t.config.DriverID, RequestTime: int64(t.now), TraceAge: int64(t.computeTraceAge(t.now)),
 		Lease: int64(desired.leaseEnd - t.now + timing.leaseMargin), FlushInterval: int64(desired.flushInterval), Counters: s.counters,
 		ReportsDeliveries: t.plan.GetTraceReplies(), ReportsDepartures: desired.reportsDepartures, RecordLimit: desired.recordLimit,
-		IsBatch: t.plan.GetIsBatch(),
+		IsBatch: t.plan.GetIsBatch(), CountsDeliveries: t.countsDeliveries(), DeliveryCounters: s.deliveryCounters,
 	}
 	if t.phase != attaching {
 		request.FingerprintQueries, request.FingerprintScopes = s.epoch.ListOpenQueries(), s.ringScopes

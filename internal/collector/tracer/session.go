@@ -70,9 +70,9 @@ type session struct {
 	deliveryGapCount uint32
 
 	// counters and release are desired. departureTime is since when the tuples that counters need are asked for.
-	counters      []*pb.Counter
-	departureTime time.Duration
-	release       *pb.Release
+	counters, deliveryCounters []*pb.Counter
+	departureTime              time.Duration
+	release                    *pb.Release
 	// sent is what the request at subscribeTime said.
 	sent          subscription
 	subscribeTime time.Duration

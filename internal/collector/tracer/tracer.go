@@ -313,6 +313,7 @@ func (t *Tracer) drive() {
 	t.watchForLoss()
 	summary := t.analyzer.updateAnalysis()
 	t.path.openHints()
+	t.links.countDeliveries()
 	if t.phase == marking {
 		t.earlyEnds.endEarly()
 		t.links.countSilentLinks()

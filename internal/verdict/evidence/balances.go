@@ -102,6 +102,9 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 			allowance = 2 * run.noise
 		}
 		anchoredMissingCount := max(0, deficit-allowance-s.excuseOvertakers(run, scope, &end)-s.excuseOvertaken(run, scope))
+		recentCount := max(0, anchoredMissingCount-s.countLost(run, scope))
+		refutedCount := min(recentCount, s.countLateArrivals(run, scope))
+		anchoredMissingCount, recentCount = anchoredMissingCount-refutedCount, recentCount-refutedCount
 		balance := s.openBalance(first, scope)
 		sums, tailDeficit := &s.imbalances[balance.GetDirection()], max(0, end.missingCount-2*run.noise)
 		tailMissingCount := s.attributeTail(balance, last, &end, tailDeficit)
@@ -113,7 +116,6 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 		enteredCount, missingCount := anchoredCount+end.enteredCount, anchoredMissingCount+tailMissingCount
 		balance.EnteredCount += uint64(enteredCount)
 		balance.MissingCount += uint64(min(missingCount, enteredCount))
-		recentCount := max(0, anchoredMissingCount-s.countLost(run, scope))
 		balance.RecentCount += uint64(recentCount)
 		balance.LateCount += uint64(s.countLate(run, scope, anchoredMissingCount, recentCount))
 		if tailMissingCount > 0 && s.mayHaveOvertakenLast(run, tailMissingCount) {
@@ -124,7 +126,7 @@ func (s *summarizer) compareCounters(passages []passage, scope pb.CountScope) {
 			balance.OverdueCount, balance.DueTime = balance.OverdueCount+uint64(end.overdueCount-2*run.noise), max(balance.DueTime, end.dueTime)
 		}
 		omittedCount := subtractCounts(passages[len(passages)-1].from.flowCount, passages[0].from.flowCount) + 1 - anchoredCount
-		anchoredUncertainCount := max(2*run.noise, run.deficit-anchoredMissingCount) + s.estimateHiddenLoss(run)
+		anchoredUncertainCount := max(2*run.noise, run.deficit-anchoredMissingCount-refutedCount) + s.estimateHiddenLoss(run)
 		uncertainCount := omittedCount + anchoredUncertainCount + end.uncertainCount
 		balance.UncertainCount += uint64(max(0, uncertainCount-omittedCount))
 		balance.IsPartial = balance.IsPartial || isUncertain(uncertainCount, enteredCount, missingCount) ||

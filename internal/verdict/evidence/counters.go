@@ -51,6 +51,8 @@ type flowCounters struct {
 	numbers map[counterKey]uint16
 	// recentNumbers has, for each event, the counter of its latest record.
 	recentNumbers []uint16
+	// deliveryReadings has the readings of each delivery counter, oldest first.
+	deliveryReadings map[deliveryKey][]*pb.CounterReading
 }
 
 func (c *flowCounters) get(number uint16) *flowCounter { return &c.list[number-1] }
@@ -87,6 +89,7 @@ func (c *flowCounters) intern(epoch *Epoch, event *pb.Event, flowIndex uint16) u
 // addReadings adds the counter values of a watermark that has passed.
 func (l *Log) addReadings(epoch *Epoch, watermark *pb.Watermark) {
 	epoch.addHopSnapshot(watermark)
+	l.counters.addDeliveryReadings(epoch, watermark)
 	for _, value := range watermark.GetFlowReadings() {
 		if number := l.findCounterNumber(epoch, value.GetSequence()); number != 0 {
 			counter := l.counters.get(number)

@@ -239,6 +239,41 @@ func (s *summarizer) excuseOvertaken(run *anchoredRun, scope pb.CountScope) int6
 	return min(deficit, s.countReorderedOnLinks(last, beforeAnchor, scope))
 }
 
+// countLateArrivals returns how many packets provably reached the downstream counter of run after its last anchor, although they
+// had passed the upstream one before it. Receive offload holds segments back in this way, and so does a second CPU. A path has
+// those of its hops and links.
+func (s *summarizer) countLateArrivals(run *anchoredRun, scope pb.CountScope) (packetCount int64) {
+	last := run.getLastAnchor()
+	if run.deficit <= 0 || last.packetID != run.passages[len(run.passages)-1].packetID {
+		return 0
+	}
+	if scope != pb.CountScope_path_scope {
+		return s.measureLaterSurplus(last)
+	}
+	records := s.packets[last.packetID]
+	for index := 1; index < len(records) && !records[index].hasCopies; index++ {
+		if records[index-1].counterNumber != 0 && records[index].counterNumber != 0 {
+			packetCount += s.measureLaterSurplus(passage{from: &records[index-1], to: &records[index]})
+		}
+	}
+	return packetCount
+}
+
+// measureLaterSurplus returns by how much the downstream counter of anchor has gained on the upstream one since. Each downstream
+// reading is compared with an upstream one that is no earlier, so packets that followed the anchor cannot cause a surplus.
+func (s *summarizer) measureLaterSurplus(anchor passage) (surplus int64) {
+	upstream, isOneHop := s.log.counters.get(anchor.from.counterNumber).readings, anchor.from.epochIndex == anchor.to.epochIndex
+	for _, received := range s.log.counters.get(anchor.to.counterNumber).readings {
+		index := slices.IndexFunc(upstream, func(sent reading) bool {
+			return isOneHop && sent.time >= received.time || s.getClock(anchor.from).Earliest(sent.time) >= s.getClock(anchor.to).Latest(received.readTime)
+		})
+		if index >= 0 && received.time >= anchor.to.time {
+			surplus = max(surplus, subtractCounts(received.count, anchor.to.flowCount)-subtractCounts(upstream[index].count, anchor.from.flowCount))
+		}
+	}
+	return surplus
+}
+
 // findFirstAnchor returns the first anchor that passages yields. There must be one.
 func findFirstAnchor(passages iter.Seq2[int, passage]) (anchor passage) {
 	for _, anchor = range passages {

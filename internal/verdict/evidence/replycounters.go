@@ -187,7 +187,7 @@ func (s *summarizer) hasUnansweredConnection() bool {
 	return false
 }
 
-// hideReplyCounters removes their statuses from sealed. Other tenants may share the addresses that they count.
+// hideReplyCounters removes their statuses, and the readings of delivery counters, from sealed. Other tenants may share the addresses that they count.
 func hideReplyCounters(sealed *pb.Evidence) {
 	isCounter := func(sampler *pb.SamplerStatus) bool { return sampler.GetSamplerId() >= MinReplyCounterID }
 	for _, hop := range sealed.GetHops() {
@@ -195,7 +195,7 @@ func hideReplyCounters(sealed *pb.Evidence) {
 	}
 	for _, epoch := range sealed.GetEpochs() {
 		if watermark := epoch.GetWatermark(); watermark != nil {
-			watermark.Samplers = slices.DeleteFunc(watermark.Samplers, isCounter)
+			watermark.Samplers, watermark.DeliveryReadings = slices.DeleteFunc(watermark.Samplers, isCounter), nil
 		}
 	}
 }

@@ -233,6 +233,15 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 				"Trace one connection by its exact ports, or rerun with a short " + names.window + " and without " + names.waitForLoss + " while the fault shows.",
 			}
 		}
+		if cause.GetDetail() == proof.UncountedDeliveriesDetail || cause.GetDetail() == proof.SharedDeliveriesDetail {
+			return advice{owner: supportTeam, text: "Trace one connection by its exact ports, because the other connections are not counted at their delivery."}
+		}
+		if proof.IsUndeliveredDetail(cause.GetDetail()) {
+			return advice{
+				supportTeam, "Trace each destination or connection by itself: the marks missed packets that may be lost.",
+				"The marks missed packets that may be lost, as in bursts: trace each destination or connection by itself, or rerun with a higher rate and a larger cap.",
+			}
+		}
 		if cause.GetDetail() == proof.ResumedMarkingDetail {
 			return advice{
 				supportTeam, "Rerun the trace, waiting for loss if it is intermittent.",

@@ -52,7 +52,7 @@ var (
 	noLoss = []premise[directionQuestion]{
 		everyPacketDelivered, samplingComplete, originsNotStalled, sampleNotEmpty, noCountedLoss,
 		endHopsForwarded, sampleRepresentative, sampleDated, periodKnown, flowCovered, thinSampleCounted, repliesWatched, sampleNotStarved, firstRepliesCovered,
-		connectionsCounted, sourceConfirmed, handoverComplete,
+		connectionsCounted, deliveriesBalanced, sourceConfirmed, handoverComplete,
 	}
 
 	// noTraffic: no packet of the flow was sent in the window.
