@@ -14,6 +14,10 @@ const (
 	echoInterval = 500 * time.Millisecond
 	// A period ends if no echo was sent for maxEchoGap, because the member may have run unnoticed.
 	maxEchoGap = 3 * echoInterval
+	// Two answered echoes that are further apart than maxAnswerGap are not consecutive.
+	maxAnswerGap = 3 * echoInterval / 2
+	// maxUnansweredCount bounds AddressPeriod.unanswered. Beyond it, the two oldest intervals are merged.
+	maxUnansweredCount = 128
 	// maxTraceAddressCheckCount bounds the checks of one trace, and maxAddressPeriodCount the periods that a check keeps.
 	maxTraceAddressCheckCount, maxAddressPeriodCount = 32, 4
 )
@@ -108,12 +112,21 @@ func (a *Agent) ReceiveEchoReply(echo Echo, responderID string) {
 func (a *Agent) extendAddressPeriod(c *addressCheck, sendTime time.Duration, holderID string) {
 	if lastIndex := len(c.periods) - 1; c.isOpen && c.periods[lastIndex].GetHolderSwitchId() == holderID {
 		last := c.periods[lastIndex]
+		unanswered := last.GetUnanswered()
+		if sendTime > time.Duration(last.GetEnd())+maxAnswerGap {
+			// A silent switch may have had the address meanwhile, and have got the echoes.
+			unanswered = append(slices.Clip(unanswered), &pb.Interval{Start: last.GetEnd(), End: int64(a.now())})
+		}
+		if len(unanswered) > maxUnansweredCount {
+			unanswered = slices.Concat([]*pb.Interval{{Start: unanswered[0].GetStart(), End: unanswered[1].GetEnd()}}, unanswered[2:])
+		}
 		c.periods[lastIndex] = &pb.AddressPeriod{
 			Peer: c.peer, SilentSwitchId: c.silentID, HolderSwitchId: holderID, Start: last.GetStart(), End: max(last.GetEnd(), int64(sendTime)),
+			Unanswered: unanswered, ListsUnanswered: true,
 		}
 		return
 	}
-	added := &pb.AddressPeriod{Peer: c.peer, SilentSwitchId: c.silentID, HolderSwitchId: holderID, Start: int64(a.now()), End: int64(sendTime)}
+	added := &pb.AddressPeriod{Peer: c.peer, SilentSwitchId: c.silentID, HolderSwitchId: holderID, Start: int64(a.now()), End: int64(sendTime), ListsUnanswered: true}
 	c.periods, c.isOpen = append(c.periods[max(0, len(c.periods)+1-maxAddressPeriodCount):], added), true
 	if holderID != c.peer && len(c.periods) == 1 {
 		// The collector needs the holder's records, and may not know of it yet.

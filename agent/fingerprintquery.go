@@ -102,9 +102,10 @@ type scannedQuery struct {
 	result  *pb.FingerprintAnswer
 }
 
-// answerQueries adds the answers of t to watermark, whose drain has just finished, and then calls done. A ring may be long,
-// and a datapath may finish a drain while it forwards, so a timer reads the rings.
+// answerQueries adds the answers of t, and what they cover, to watermark, whose drain has just finished. It then calls done. A ring
+// may be long, and a datapath may finish a drain while it forwards, so a timer reads the rings.
 func (a *Agent) answerQueries(t *trace, watermark *pb.Watermark, done func()) {
+	watermark.Reception = a.describeReception(t)
 	if !a.config.HasFingerprints {
 		done()
 		return

@@ -92,6 +92,8 @@ type traceFingerprints struct {
 	firstScopes []tunnelScope
 	queries     []*fingerprintQuery
 	drains      []drainPeriod
+	// receptionPeers belongs to collectReceptionPeers.
+	receptionPeers []string
 }
 
 type tunnelScope struct {

@@ -16,6 +16,7 @@ type OuterHeader struct {
 	Source, Destination netip.Addr
 	SourcePort          uint16
 	InterfaceName       string
+	DestinationPort     uint16
 }
 
 // outerHeaderHandle is an interned OuterHeader, or the zero value without one.
@@ -44,7 +45,7 @@ func (h outerHeaderHandle) encode() *pb.OuterHeader {
 	header := h.handle.Value()
 	return &pb.OuterHeader{
 		SourceAddress: formatAddress(header.Source), DestinationAddress: formatAddress(header.Destination),
-		SourcePort: uint32(header.SourcePort), InterfaceName: sanitizeText(header.InterfaceName),
+		SourcePort: uint32(header.SourcePort), DestinationPort: uint32(header.DestinationPort), InterfaceName: sanitizeText(header.InterfaceName),
 	}
 }
 
@@ -61,7 +62,7 @@ func decodeOuterHeader(message *pb.OuterHeader) outerHeaderHandle {
 	}
 	source, _ := netip.ParseAddr(message.GetSourceAddress()) // An unknown address is invalid.
 	destination, _ := netip.ParseAddr(message.GetDestinationAddress())
-	return internOuterHeader(&OuterHeader{source, destination, uint16(message.GetSourcePort()), message.GetInterfaceName()})
+	return internOuterHeader(&OuterHeader{source, destination, uint16(message.GetSourcePort()), message.GetInterfaceName(), uint16(message.GetDestinationPort())})
 }
 
 // findEvent returns the index of logged in l.events, or their number. It may remove the outer source port of logged.

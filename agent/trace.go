@@ -231,7 +231,7 @@ func (a *Agent) describeTrace(t *trace, status *pb.HopStatus, now time.Duration)
 	status.HasFingerprints, status.PendingRingCount = a.config.HasFingerprints, t.fingerprints.countPendingRings()
 	status.HasCompactMarks, status.Claims = a.config.HasCompactMarks, t.describeClaims()
 	status.SendsEchoes, status.AddressPeriods = a.config.EchoSender != nil, t.listAddressPeriods()
-	status.DeliveryGapCount = t.deliveryWatch.gapCount
+	status.DeliveryGapCount, status.StatesReception = t.deliveryWatch.gapCount, true
 	// A damaged mark may be of t. Only a watermark tells, and the collector asks a switch without records for none.
 	status.SuspectsLoss = status.GetSuspectsLoss() ||
 		(t.log.nextSequence == 0 && slices.ContainsFunc(a.corruptMarks, func(span corruptSpan) bool { return span.lastTime >= t.startTime }))

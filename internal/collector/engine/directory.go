@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"maps"
+	"slices"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -12,17 +13,44 @@ func mergeDirectory(held, received *pb.AgentDirectory) *pb.AgentDirectory {
 	if !received.GetIsPartial() {
 		return cmp.Or(received, held)
 	}
-	merged := &pb.AgentDirectory{Id: received.GetId(), Addresses: ensureMap(held.GetAddresses()), Zones: ensureMap(held.GetZones())}
+	merged := &pb.AgentDirectory{Id: received.GetId(), Addresses: ensureMap(held.GetAddresses()), Zones: ensureMap(held.GetZones()), FailoverGroups: ensureMap(held.GetFailoverGroups())}
 	for _, switchID := range received.GetRemovedSwitchIds() {
 		delete(merged.Addresses, switchID)
 		delete(merged.Zones, switchID)
+		delete(merged.FailoverGroups, switchID)
 	}
 	for switchID, address := range received.GetAddresses() {
 		merged.Addresses[switchID] = address
 		delete(merged.Zones, switchID)
+		delete(merged.FailoverGroups, switchID)
 	}
 	maps.Copy(merged.Zones, received.GetZones())
+	maps.Copy(merged.FailoverGroups, received.GetFailoverGroups())
 	return merged
+}
+
+// groupIndex has the sorted members of each failover group in the directory with directoryID.
+type groupIndex struct {
+	directoryID uint64
+	memberIDs   map[string][]string
+}
+
+// listFailoverGroup is tracer.Config.ListFailoverGroup.
+func (e *Engine) listFailoverGroup(switchID string) []string {
+	name := e.directory.GetFailoverGroups()[switchID]
+	if name == "" {
+		return nil
+	}
+	if e.groups.directoryID != e.directory.GetId() {
+		e.groups = groupIndex{e.directory.GetId(), map[string][]string{}}
+		for memberID, group := range e.directory.GetFailoverGroups() {
+			e.groups.memberIDs[group] = append(e.groups.memberIDs[group], memberID)
+		}
+		for _, memberIDs := range e.groups.memberIDs {
+			slices.Sort(memberIDs)
+		}
+	}
+	return e.groups.memberIDs[name]
 }
 
 func ensureMap(values map[string]string) map[string]string {

@@ -56,6 +56,7 @@ type Engine struct {
 
 	controllers  controllers
 	directory    *pb.AgentDirectory
+	groups       groupIndex
 	traces       map[mark.Tag]*assignedTrace
 	driverCount  int
 	links        map[string]*link

@@ -143,6 +143,7 @@ func (t *originTable) describeHops() []*pb.HopEvidence {
 			SwitchId: s.switchID, State: s.state, Error: s.status.GetError(), CurrentEpoch: s.status.GetEpoch(),
 			CounterError: s.status.GetCounterError(), Samplers: s.status.GetSamplers(),
 			IsHint: s.isHint && !s.isAddressed, MayDiscardProbes: t.lacksProbeProtocol(s.status),
+			IsReceptionUnknown: s.status.GetEpoch() != 0 && !s.status.GetStatesReception(),
 		}
 		if hop.IsHint && !s.isOnPath && s.status != nil {
 			hop.IdleUntil = new(s.status.GetRequestTime())
@@ -160,7 +161,7 @@ func (t *originTable) describeHops() []*pb.HopEvidence {
 	for index, group := range t.plan.GetFailoverGroups() {
 		for _, hop := range hops {
 			if _, isMember := slices.BinarySearch(group.GetSwitchIds(), hop.GetSwitchId()); isMember {
-				hop.FailoverGroupMask |= 1 << index
+				hop.FailoverGroupMask |= 1 << (index % failoverGroupBitCount)
 			}
 		}
 	}

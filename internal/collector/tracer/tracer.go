@@ -43,6 +43,8 @@ type Config struct {
 	GetOutage func(switchID string) (duration time.Duration, isDown bool)
 	// ListReachingCollectors, if set, returns the collectors that switchID answers while some collector fails to reach it.
 	ListReachingCollectors func(switchID string) []string
+	// ListFailoverGroup, if set, returns the sorted members of the failover_group of switchID. It never modifies a result.
+	ListFailoverGroup func(switchID string) []string
 	// CanReturnIDs, if set, reports whether a controller would take back the last count IDs of grant, which are proven unused.
 	CanReturnIDs func(grant *pb.Grant, count uint32) bool
 	// RecordLimit, unless it is 0, bounds the records that each hop sends before Admit.
@@ -260,6 +262,7 @@ func (t *Tracer) Advance(now time.Duration) Actions {
 		return t.actions
 	}
 	t.path.followRecords()
+	t.addDeclaredGroups()
 	for _, s := range t.sessions {
 		t.updateSession(s)
 	}

@@ -61,6 +61,7 @@ type datapath struct {
 	paths       *pathmtu.Table
 	ovnReader   ovn.Reader
 	drops       dropCollector
+	senders     agentprocess.SenderTable
 
 	liveness livenessChecks
 	// flushMutex is held during a flush of events.

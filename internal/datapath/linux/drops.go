@@ -15,9 +15,9 @@ import (
 
 // isEncapsulated reports whether event, a drop with another IP header than the marked packet's, can be that of its tunnel
 // packet. An ICMP error or a TCP reset in reply to the packet may have its slot too.
-func (d *datapath) isEncapsulated(event *hooks.Event) bool {
+func (d *datapath) isEncapsulated(v *visit, event *hooks.Event) bool {
 	if event.Protocol == flow.UDP {
-		return event.FragmentOffset != 0 || d.hooks.IsTunnelPort(event.DestinationPort)
+		return event.FragmentOffset != 0 || d.hooks.IsTunnelPort(event.DestinationPort) || v.isOuterPacket(event)
 	}
 	return event.Protocol != flow.TCP && event.Protocol != flow.ICMP && event.Protocol != flow.ICMPv6
 }
@@ -46,7 +46,7 @@ func (d *datapath) addDrop(v *visit, event *hooks.Event, packet *agent.Packet) {
 		return
 	}
 	name := d.hooks.GetReasonName(event.Reason)
-	if d.isDiscardedCopy(v, event, name) || (event.HasOtherHeader != 0 && !d.isEncapsulated(event)) {
+	if d.isDiscardedCopy(v, event, name) || (event.HasOtherHeader != 0 && !d.isEncapsulated(v, event)) {
 		return
 	}
 	// A shaper that drops every segment of a buffer first frees that buffer, without a reason.

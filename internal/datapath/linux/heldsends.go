@@ -58,6 +58,7 @@ func (d *datapath) addSend(v *visit, event *hooks.Event, packet *agent.Packet, p
 	if underlay := d.view.Load().interfaces[event.InterfaceIndex]; event.Link != 0 && underlay != nil {
 		send.packet.OuterHeader = &agent.OuterHeader{
 			Source: event.GetOuterSource(), Destination: send.peerAddress, SourcePort: event.OuterSourcePort, InterfaceName: underlay.InterfaceName,
+			DestinationPort: d.view.Load().findSolePort(link),
 		}
 	}
 	// Without OVN, only the operator's flows know why Open vSwitch chose a peer.

@@ -61,6 +61,11 @@ func (c *config) assignRoles(links []netlink.Link, described topology, layout li
 		if err := checkLink(link, roles[link]); err != nil {
 			return nil, err
 		}
+		if roles[link] != 0 {
+			if err := checkMasters(link, links); err != nil {
+				return nil, err
+			}
+		}
 	}
 	for _, name := range c.underlayInterfaces {
 		if !hasLink(links, name) {

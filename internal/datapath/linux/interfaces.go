@@ -204,7 +204,9 @@ func (d *datapath) applyTopology() error {
 		d.tracer.RemovePort(port)
 	}
 	d.countReceiveDrops(roles)
-	return errors.Join(err, d.paths.SetPeers(pathMTUs, d.hooks.SetPeers))
+	err = errors.Join(err, d.paths.SetPeers(pathMTUs, d.hooks.SetPeers))
+	d.senders.SetPeers(view.peers, d.clock.Now())
+	return err
 }
 
 // attachInterfaces completes view. A port whose programs cannot be attached is left out, so its packets are unproven.

@@ -143,6 +143,10 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 		return
 	}
 	view := d.view.Load()
+	if event.Kind == hooks.Overflowed {
+		d.recordBacklogDrop(view, event)
+		return
+	}
 	packet, peer, link, isKnown := view.describePoint(event)
 	encodedMark := event.Mark[:]
 	carried, err := mark.Parse(encodedMark)

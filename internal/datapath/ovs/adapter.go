@@ -91,6 +91,7 @@ type adapter struct {
 	bridge   bridge
 	pipeline pipeline
 	agent    *agent.Agent
+	senders  agentprocess.SenderTable
 
 	requestMutex sync.Mutex // Guards requests.
 	requests     requests
@@ -172,6 +173,7 @@ func (a *adapter) prepareBridge(ctx context.Context) (err error) {
 	if a.peers, err = agentprocess.ReadPeers(a.config.PeersFile); err != nil {
 		return err
 	}
+	a.senders.SetPeers(a.peers, a.clock.Now())
 	if err := a.loadPorts(ctx); err != nil {
 		return err
 	}
@@ -331,6 +333,7 @@ func (a *adapter) refreshState(ctx context.Context) (err error) {
 	clear(a.ruleTexts)
 	if peers, err := agentprocess.ReadPeers(a.config.PeersFile); err == nil {
 		a.peers = peers
+		a.senders.SetPeers(peers, a.clock.Now())
 	} else {
 		a.logger.Warn("keeping the previous peers", "error", err)
 	}

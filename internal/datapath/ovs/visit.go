@@ -205,7 +205,7 @@ func (a *adapter) reportVisit(ctx context.Context, v *visit) (isReported bool) {
 			continue
 		}
 		// Only the operator's flows know why they chose a peer.
-		send.packet.MayBeFlooded = true
+		send.packet.MayBeFlooded, send.packet.OuterHeader = true, markedOuterHeader
 		a.agent.LeaveToTunnel(logged, a.peers.GetSwitchID(send.peer), pb.Link_geneve, send.mark, &send.packet)
 	}
 	for index := range v.exits {

@@ -42,11 +42,14 @@ type directoryStep struct {
 	switchIDs  []string
 }
 
-// hashSwitch covers what a collector gets. Without a zone it equals the hash of release 0.3.0.
+// hashSwitch covers what a collector gets. Without a zone and a failover group it equals the hash of release 0.3.0.
 func hashSwitch(entry *pb.Switch) uint64 {
 	text := entry.GetId() + "\x00" + entry.GetAgentAddress()
 	if entry.GetZone() != "" {
 		text += "\x00" + entry.GetZone()
+	}
+	if entry.GetFailoverGroup() != "" {
+		text += "\x01" + entry.GetFailoverGroup()
 	}
 	return xxhash.Sum64String(text)
 }
@@ -110,6 +113,9 @@ func addToDirectory(directory *pb.AgentDirectory, entry *pb.Switch) {
 	if entry.GetZone() != "" {
 		directory.Zones[entry.GetId()] = entry.GetZone()
 	}
+	if entry.GetFailoverGroup() != "" {
+		directory.FailoverGroups[entry.GetId()] = entry.GetFailoverGroup()
+	}
 }
 
 // GetDirectoryChanges returns a partial directory with the changes since the one with heldID, or nil if those are not known.
@@ -123,7 +129,7 @@ func (s *Store) GetDirectoryChanges(heldID uint64) *pb.AgentDirectory {
 			return nil
 		}
 	}
-	directory := &pb.AgentDirectory{Id: d.getIDLocked(), IsPartial: true, Addresses: map[string]string{}, Zones: map[string]string{}}
+	directory := &pb.AgentDirectory{Id: d.getIDLocked(), IsPartial: true, Addresses: map[string]string{}, Zones: map[string]string{}, FailoverGroups: map[string]string{}}
 	for _, step := range d.steps[firstIndex:] {
 		for _, switchID := range step.switchIDs {
 			if entry := d.entries[switchID]; entry != nil {
@@ -142,7 +148,7 @@ func (s *Store) GetDirectory() *pb.AgentDirectory {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.whole == nil {
-		d.whole = &pb.AgentDirectory{Id: d.getIDLocked(), Addresses: make(map[string]string, len(d.entries)), Zones: map[string]string{}}
+		d.whole = &pb.AgentDirectory{Id: d.getIDLocked(), Addresses: make(map[string]string, len(d.entries)), Zones: map[string]string{}, FailoverGroups: map[string]string{}}
 		for _, entry := range d.entries {
 			addToDirectory(d.whole, entry)
 		}

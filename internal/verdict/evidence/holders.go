@@ -29,7 +29,7 @@ func (s *summarizer) nameAddressHolder(sender *Epoch, period *pb.AddressPeriod) 
 	for held := range s.listRecords {
 		event := s.log.events[held.eventIndex]
 		isLeave := held.epochIndex == sender.index && s.log.traits[held.eventIndex].carriesMark && event.GetPeer() == period.GetPeer()
-		if !isLeave || held.time < period.GetStart() || held.time > period.GetEnd() || len(s.log.events) >= maxTableSize {
+		if !isLeave || held.time < period.GetStart() || held.time > period.GetEnd() || !fact.IsAnswered(period, held.time, held.time) || len(s.log.events) >= maxTableSize {
 			continue
 		}
 		if _, isKnown := renamedIndexes[held.eventIndex]; !isKnown {
@@ -65,7 +65,7 @@ func (s *summarizer) getAddressedID(leave *record) string {
 // proof checks that for each mark.
 func (s *summarizer) isSilentStandby(link *suspectLink, standbyID string) bool {
 	for _, mark := range link.vanished {
-		if fact.ExcludesStandby(s.log.epochs[mark.from.epochIndex].Watermark(), link.receiverID, standbyID, mark.from.time, mark.from.time-int64(fact.MinEchoSilence)) {
+		if fact.ExcludesStandby(fact.FormatVersion, s.log.epochs[mark.from.epochIndex].Watermark(), link.receiverID, standbyID, mark.from.time, mark.from.time-int64(fact.MinEchoSilence)) {
 			return true
 		}
 	}
@@ -74,7 +74,7 @@ func (s *summarizer) isSilentStandby(link *suspectLink, standbyID string) bool {
 
 // isExcludedByEchoes reports whether the echoes of the sender of link show that standbyID did not run when mark left.
 func (s *summarizer) isExcludedByEchoes(standbyID string, link *suspectLink, mark passage) bool {
-	return fact.ExcludesStandby(s.log.epochs[mark.from.epochIndex].Watermark(), link.receiverID, standbyID, mark.from.time, mark.from.time)
+	return fact.ExcludesStandby(fact.FormatVersion, s.log.epochs[mark.from.epochIndex].Watermark(), link.receiverID, standbyID, mark.from.time, mark.from.time)
 }
 
 // maxStandbyWait is for how long a query waits for an unreachable standby. The proof charges that wait to the receiver, so the

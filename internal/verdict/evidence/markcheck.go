@@ -34,6 +34,7 @@ func (s *summarizer) checkMarks(links []*suspectLink) {
 		}
 		link.doubtEqualPackets()
 		s.doubtFinalLoss(link)
+		s.doubtUncountedLoss(link)
 		link.extendStripping()
 		if !link.hasCheck(pb.MarkCheck_marks_stripped) && s.hasUnmarkedStandby(link) {
 			link.setMarkChecks(pb.MarkCheck_marks_unchecked)

@@ -16,7 +16,7 @@ const maxOuterHeaderCount = 4096
 // outerHeaderKey is a comparable pb.OuterHeader.
 type outerHeaderKey struct {
 	sourceAddress, destinationAddress, interfaceName string
-	sourcePort                                       uint32
+	sourcePort, destinationPort                      uint32
 }
 
 // outerHeaderTable numbers the headers of a log from 1.
@@ -30,7 +30,7 @@ func (t *outerHeaderTable) intern(header *pb.OuterHeader) uint16 {
 	if header == nil {
 		return 0
 	}
-	key := outerHeaderKey{header.GetSourceAddress(), header.GetDestinationAddress(), header.GetInterfaceName(), header.GetSourcePort()}
+	key := outerHeaderKey{header.GetSourceAddress(), header.GetDestinationAddress(), header.GetInterfaceName(), header.GetSourcePort(), header.GetDestinationPort()}
 	number, found := t.numbers[key]
 	if !found && len(t.headers) < maxOuterHeaderCount {
 		if t.numbers == nil {
@@ -43,8 +43,22 @@ func (t *outerHeaderTable) intern(header *pb.OuterHeader) uint16 {
 	return number
 }
 
+// get returns the header with number, which is empty for 0.
+func (t *outerHeaderTable) get(number uint16) outerHeaderKey {
+	if number == 0 {
+		return outerHeaderKey{}
+	}
+	return t.headers[number-1]
+}
+
+// describesPath reports whether k has more than a destination port.
+func (k outerHeaderKey) describesPath() bool {
+	return k != outerHeaderKey{destinationPort: k.destinationPort}
+}
+
 // addLinkHeaders adds the headers of links, and of the links that have lost unmarked packets.
 func (s *summarizer) addLinkHeaders(links []*suspectLink) {
+	s.addSentTunnels(links)
 	s.evidence.LinkHeaders = nil
 	for _, link := range links {
 		s.addHeadersOf(link)
@@ -69,7 +83,7 @@ func (s *summarizer) addHeadersOf(link *suspectLink) {
 	for packetID := range s.listPackets {
 		var logNumber uint16
 		for index := range s.packets[packetID] {
-			if held := &s.packets[packetID][index]; held.outerHeaderNumber != 0 && (logNumber == 0 || held.hasVanished) && s.isOnLink(held, link) {
+			if held := &s.packets[packetID][index]; s.log.outerHeaders.get(held.outerHeaderNumber).describesPath() && (logNumber == 0 || held.hasVanished) && s.isOnLink(held, link) {
 				logNumber = held.outerHeaderNumber
 			}
 		}

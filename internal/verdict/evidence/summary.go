@@ -182,6 +182,9 @@ func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
 			watermark.Counters, watermark.FlowReadings, watermark.CorruptMarksSince, watermark.ReadTime = nil, nil, nil, 0
 			watermark.HopReadings = nil
 			watermark.FingerprintAnswers = nil
+			if len(sealed.GetSentTunnels()) == 0 {
+				watermark.Reception = nil
+			}
 			watermark.CorruptMarks = slices.DeleteFunc(watermark.CorruptMarks, func(span *pb.CorruptMarks) bool { return !usedHashes[span.GetFlowHash()] })
 		}
 		newIndexes[uint32(index)] = uint32(len(sealed.Epochs))

@@ -26,7 +26,7 @@ func (w wording) describeUncertainty(result *pb.DirectionResult, cause *pb.Uncer
 	}
 	if receiverID := cause.GetAddressedSwitchId(); receiverID != "" {
 		return Sanitize(fmt.Sprintf("%s left %s for %s and did not arrive there, but %s may have taken over its address, and %s",
-			FormatCount(cause.GetPacketCount(), "packet"), cause.GetLastSeenSwitchId(), receiverID, cause.GetSwitchId(), w.describeReason(cause)))
+			FormatCount(cause.GetPacketCount(), "packet"), cause.GetLastSeenSwitchId(), receiverID, cause.GetSwitchId(), w.describeReason(cause)+formatUnwatchedDetail(cause)))
 	}
 	text := w.describeReason(cause) + formatDetail(cause)
 	if cause.GetPacketCount() > 0 {
@@ -135,6 +135,9 @@ func formatDetail(cause *pb.Uncertainty) string {
 
 func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Uncertainty) advice {
 	hop, names := cmp.Or(cause.GetSwitchId(), "the hop"), w.names
+	if step := suggestForUnwatchedTunnel(cause); step.text != "" {
+		return step
+	}
 	if receiverID := cause.GetAddressedSwitchId(); receiverID != "" && cause.GetReason() != pb.InconclusiveReason_cancelled {
 		return advice{
 			switchOwner, "Check whether " + hop + " has taken over the address of " + receiverID + ". If not, have the underlay to " + receiverID + " checked.",

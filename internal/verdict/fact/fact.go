@@ -72,6 +72,8 @@ const (
 	CompactMarkUnread
 	// RestartedEarlier: the switch's agent started shortly before the trace, and does not know the compact marks of its predecessor.
 	RestartedEarlier
+	// TunnelUnwatched: the hooks of the switch may not have seen packets as their sender sent them.
+	TunnelUnwatched
 )
 
 // Fact is a statement about one switch for an interval.

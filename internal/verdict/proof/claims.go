@@ -19,7 +19,7 @@ var (
 	lostOnLink = []premise[packetQuestion]{
 		sentWithMark, hopArmed, arrivalLogged, clockRelated,
 		receiverArmed, probesAccepted, flowClaimed, arrivalsAttributed, receiverRecordsComplete, marksIntact, linkNotSlow,
-		marginPassed, notLostForMark, notStripped, otherReceiversComplete, notCongestedByProbes,
+		marginPassed, notLostForMark, notStripped, tunnelWatched, otherReceiversComplete, notCongestedByProbes,
 	}
 
 	// lostAtOtherPort: the hop gave the packets to another port than their destination's. It is never proven, because

@@ -61,7 +61,7 @@ func (f *fixture) arriveAtB() {
 // stopStandby makes the standby unreachable. The echoes of a find b at its address until endTime.
 func (f *fixture) stopStandby(startTime, endTime int64) {
 	f.Epochs, f.getHop(f.standby).State = f.Epochs[:2], pb.ArmState_unreachable
-	f.a.Watermark.AddressPeriods = []*pb.AddressPeriod{{Peer: "b", HolderSwitchId: "b", SilentSwitchId: "standby", Start: startTime, End: endTime}}
+	f.a.Watermark.AddressPeriods = []*pb.AddressPeriod{{Peer: "b", HolderSwitchId: "b", SilentSwitchId: "standby", ListsUnanswered: true, Start: startTime, End: endTime}}
 }
 
 // premiseCase changes one thing. An empty expectedPremise means that the claim is proven.

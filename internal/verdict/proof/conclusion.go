@@ -61,6 +61,7 @@ var reasonsByCause = map[fact.Kind]pb.InconclusiveReason{
 	fact.CopiesDiverged:    pb.InconclusiveReason_delivered_elsewhere,
 	fact.FloodUnreported:   pb.InconclusiveReason_delivered_elsewhere,
 	fact.ProbesUnsupported: pb.InconclusiveReason_hop_not_armed,
+	fact.TunnelUnwatched:   pb.InconclusiveReason_hop_not_armed,
 	fact.TracerDown:        pb.InconclusiveReason_tracer_unavailable,
 }
 

@@ -15,16 +15,16 @@ func (q *packetQuestion) checkFailoverGroups() (first fact.Result) {
 			continue
 		}
 		hop := q.GetHop(member.GetSwitchId())
-		if hop == q.receiver || hop == q.epoch.Hop || q.servesOtherHop(hop) || q.isSilentOnUnderlay(hop) ||
+		if hop == q.receiver || hop == q.epoch.Hop || (!q.Applies(fact.StandbysObserved) && q.servesOtherHop(hop)) || q.isSilentOnUnderlay(hop) ||
 			(hop.GetState() == pb.ArmState_unreachable && q.hasReceiverKeptAddress()) {
 			continue
 		}
 		result := q.checkSawNothing(hop)
-		if result.State == fact.Holds && hop.IdleUntil == nil {
-			result = q.CheckRecordsComplete(q.CheckArmed(hop, q.transit, q.getArrival().End).Epoch, q.transit)
+		if result.State == fact.Holds {
+			result = q.checkStandbyEpoch(q.CheckArmed(hop, q.transit, q.getArrival().End).Epoch)
 		}
 		// The other reasons would say that the packets were sent to the switch.
-		if result.Cause != nil && !slices.Contains([]fact.Kind{fact.Restarted, fact.TracerDown, fact.Unarmed, fact.Refused}, result.Cause.Kind) {
+		if result.Cause != nil && !slices.Contains([]fact.Kind{fact.Restarted, fact.TracerDown, fact.Unarmed, fact.Refused, fact.TunnelUnwatched}, result.Cause.Kind) {
 			result.Cause = nil
 		}
 		if result.State == fact.Fails {
@@ -37,12 +37,28 @@ func (q *packetQuestion) checkFailoverGroups() (first fact.Result) {
 	return first
 }
 
+// checkStandbyEpoch checks that epoch, which was armed for the packets, would have a record of each that it got.
+func (q *packetQuestion) checkStandbyEpoch(epoch *fact.Epoch) (result fact.Result) {
+	switch {
+	case epoch.Hop.IdleUntil != nil:
+	case q.Applies(fact.StandbysObserved):
+		result = q.CheckArrivalsComplete(epoch, q.transit)
+	default:
+		result = q.CheckRecordsComplete(epoch, q.transit)
+	}
+	if result.State != fact.Holds {
+		return result
+	}
+	return q.checkTunnelWatched(epoch)
+}
+
 // isSilentOnUnderlay reports whether the sender's echoes show that hop did not run while the packets were on the link.
 func (q *packetQuestion) isSilentOnUnderlay(hop *fact.Hop) bool {
-	return fact.ExcludesStandby(q.epoch.GetWatermark(), q.receiver.GetSwitchId(), hop.GetSwitchId(), q.last.GetFirstTime(), q.last.GetFirstTime()+q.last.GetTimeSpan())
+	return fact.ExcludesStandby(q.Evidence.GetFormatVersion(), q.epoch.GetWatermark(), q.receiver.GetSwitchId(), hop.GetSwitchId(), q.last.GetFirstTime(), q.last.GetFirstTime()+q.last.GetTimeSpan())
 }
 
 // servesOtherHop reports whether packets were sent to hop, but never in place of the receiver. It then has another job on the path.
+// Only formats before 6 excuse it for that.
 func (q *packetQuestion) servesOtherHop(hop *fact.Hop) bool {
 	isSentTo := func(event *pb.Event) bool {
 		return event.GetKind() == pb.EventKind_leave && event.GetPeer() == hop.GetSwitchId()

@@ -64,6 +64,7 @@ func (p *Prover) getTransitTime(sender, receiver *fact.Hop) int64 {
 type linkFactKey struct {
 	kind             fact.Kind
 	sender, receiver *fact.Hop
+	detail           string
 }
 
 // senderDetails has the detail of each kind of fact that getLinkFact states about one switch.
@@ -75,7 +76,7 @@ var senderDetails = map[fact.Kind]string{
 // getLinkFact returns one fact for all packets that lost their mark from sender to receiver. kind is fact.MarkRemoved or
 // fact.MarksStripped. With a kind of senderDetails it is about sender alone.
 func (p *Prover) getLinkFact(kind fact.Kind, sender, receiver *fact.Hop) *fact.Fact {
-	key := linkFactKey{kind, sender, receiver}
+	key := linkFactKey{kind: kind, sender: sender, receiver: receiver}
 	if p.linkFacts[key] != nil {
 		return p.linkFacts[key]
 	}

@@ -165,6 +165,7 @@ func (h *Hooks) load(config Config) (err error) {
 	h.probeFilter = loadClassifier("ht_probes", assembler.buildProbeFilter)
 	// The last program leaves a transmission for the others, so it must never run without them.
 	h.tracepointPrograms = []*ebpf.Program{
+		loadTracepoint("ht_backlog", "kfree_skb", assembler.buildBacklogDrop),
 		loadTracepoint("ht_drop", "kfree_skb", assembler.buildDrop),
 		loadTracepoint("ht_xmit_end", "net_dev_xmit", assembler.buildTransmitEnd),
 		loadTracepoint("ht_xmit_start", "net_dev_start_xmit", assembler.buildTransmitStart),

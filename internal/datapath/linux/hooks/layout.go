@@ -133,6 +133,8 @@ const (
 	// Upcalled means that Open vSwitch has given a copy to user space, for ovn-controller or because no flow was cached. The
 	// event describes the packet as Dropped does. If that was its last action, it frees the packet without an event.
 	Upcalled
+	// Overflowed is Arrived for a packet that the kernel has dropped before the tc program, because the backlog of a CPU was full.
+	Overflowed
 )
 
 // Event is one record of the ring buffer.

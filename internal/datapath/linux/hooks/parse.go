@@ -263,11 +263,22 @@ func (p *parser) countSegments(event bpf.Memory, bufferLength, segmentationSize 
 // and leaves the offset at the tenant's frame. shared is the globals, and peerField is the outer address that names the peer. It
 // returns the offsets of the tunnel header and of the mark's option, which is 0 if there is none.
 func (p *parser) parseTunnel(shared, event bpf.Memory, peerField string) (headerOffset, optionOffset bpf.Memory) {
+	p.parseOuterHeaders(shared, event)
+	return p.parseTunnelHeader(event, peerField)
+}
+
+// parseOuterHeaders parses a UDP packet, and gives event the Link and the OrdinaryLifetime of its destination port.
+func (p *parser) parseOuterHeaders(shared, event bpf.Memory) {
 	port := getTunnelPort(shared, event.Field("DestinationPort"))
 	p.parseFrame(event)
+	p.JumpIf(p.failure, event.Field("Protocol").IsNot(unix.IPPROTO_UDP))
 	p.Set(event.Field("Link"), port.Field("Link"))
-	p.JumpIf(p.failure, event.Field("Protocol").IsNot(unix.IPPROTO_UDP), event.Field("Link").Is(0))
 	p.Set(event.Field("OrdinaryLifetime"), port.Field("OrdinaryLifetime"))
+}
+
+// parseTunnelHeader is the part of parseTunnel after parseOuterHeaders.
+func (p *parser) parseTunnelHeader(event bpf.Memory, peerField string) (headerOffset, optionOffset bpf.Memory) {
+	p.JumpIf(p.failure, event.Field("Link").Is(0))
 	p.Set(event.Field("OuterLifetime"), event.Field("Lifetime"))
 	p.Set(event.Field("OuterVersion"), event.Field("Version"))
 	p.Set(event.Field("OuterHeaderOffset"), p.offset.Subtract(event.Field("NetworkHeaderSize")))

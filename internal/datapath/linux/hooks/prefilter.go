@@ -134,19 +134,31 @@ func (a assembler) skipUntracedFrame(peek peeker, offset, scope bpf.Value, skip 
 // skipUntracedTunnelPacket jumps to skip for most packets that are of no tunnel, or that can have no mark and
 // whose flow has no counter.
 func (a assembler) skipUntracedTunnelPacket(peek peeker, skip bpf.Label) {
-	a.skipTunnelPacketWithoutMark(peek, skip, func(network, frameOffset bpf.Memory) {
+	a.skipTunnelPacketWithoutMark(peek, false, skip, func(network, frameOffset bpf.Memory) {
+		a.skipUntracedFrame(peek, frameOffset.Value, network.Value, skip)
+	})
+}
+
+// skipUntracedArrival is skipUntracedTunnelPacket for parseArrivingTunnel.
+func (a assembler) skipUntracedArrival(peek peeker, skip bpf.Label) {
+	a.skipTunnelPacketWithoutMark(peek, true, skip, func(network, frameOffset bpf.Memory) {
 		a.skipUntracedFrame(peek, frameOffset.Value, network.Value, skip)
 	})
 }
 
 // skipTunnelPacketWithoutMark jumps to skip for most packets that are of no tunnel. It runs handleUnmarked for most that
-// can have no mark.
-func (a assembler) skipTunnelPacketWithoutMark(peek peeker, skip bpf.Label, handleUnmarked func(network, frameOffset bpf.Memory)) {
+// can have no mark. With coversAllPorts, the header of a packet outranks its UDP port.
+func (a assembler) skipTunnelPacketWithoutMark(peek peeker, coversAllPorts bool, skip bpf.Label, handleUnmarked func(network, frameOffset bpf.Memory)) {
 	a.Block(func(unknown bpf.Label) {
 		network, frameOffset := bpf.Declare[uint64](a.Builder), bpf.Declare[uint64](a.Builder)
 		a.peekAtIP(peek, bpf.Constant(0), udpHeaderSize+tunnelHeaderSize, unknown, func(header, transport bpf.Memory) {
+			a.JumpIf(skip, header.Field("Protocol").IsNot(unix.IPPROTO_UDP))
 			link, tunnel := getTunnelPort(a.getGlobals(), transport.Field("DestinationPort").BigEndian()).Field("Link"), bpf.As[tunnelHeader](transport, udpHeaderSize)
-			a.JumpIf(skip, header.Field("Protocol").IsNot(unix.IPPROTO_UDP), link.Is(0))
+			if coversAllPorts {
+				link = a.Save(link)
+				a.recognizeEncapsulation(link, tunnel)
+			}
+			a.JumpIf(skip, link.Is(0))
 			a.JumpIf(unknown, isCompactLifetime(header.Field("Lifetime")))
 			a.Set(network, tunnel.Field("Network").BigEndian().ShiftRight(8))
 			a.Set(frameOffset, bpf.Constant(ethernetHeaderSize+header.Size()+udpHeaderSize+tunnelHeaderSize))

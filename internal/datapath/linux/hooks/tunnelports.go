@@ -11,6 +11,8 @@ type TunnelPort struct {
 	Link uint8
 	// OrdinaryLifetime is the outer TTL of unmarked packets. It is 0 if the tunnels carry no compact marks.
 	OrdinaryLifetime uint8
+	// HasInterface is 0 for a standard port without an interface. SetTunnelPorts sets it.
+	HasInterface uint16
 }
 
 // SetTunnelPorts replaces the UDP ports of the host's tunnels. GenevePort and VXLANPort are always those of tunnels. It is not
@@ -24,7 +26,7 @@ func (h *Hooks) SetTunnelPorts(ports map[uint16]TunnelPort) {
 	for _, changed := range []map[uint16]TunnelPort{*previous, ports} {
 		for number := range changed {
 			port, found := ports[number]
-			if !found {
+			if port.HasInterface = 1; !found {
 				port = defaults[number]
 			}
 			h.tables.shared.TunnelPorts[number] = port

@@ -13,9 +13,9 @@ import (
 func (a assembler) buildUnderlayIngress() {
 	a.clearForeignSlot()
 	a.Block(func(done bpf.Label) {
-		a.skipUntracedTunnelPacket(a.peekInPlace, done)
+		a.skipUntracedArrival(a.peekInPlace, done)
 		event, p := bpf.DeclareZero[Event](a.Builder), a.newClassifierParser(done)
-		headerOffset, optionOffset := p.parseTunnel(a.getGlobals(), event, "Source")
+		headerOffset, optionOffset := a.parseArrivingTunnel(p, event)
 		p.parseFrame(event)
 		a.countPackets(p, event, bpf.Context(), bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
 		a.setFingerprint(p, event)
@@ -79,7 +79,7 @@ func isProbe(encoded bpf.Memory) bpf.Condition {
 // and give them to a guest.
 func (a assembler) buildProbeFilter() {
 	a.Block(func(done bpf.Label) {
-		a.skipTunnelPacketWithoutMark(a.peekInPlace, done, func(bpf.Memory, bpf.Memory) { a.Jump(done) })
+		a.skipTunnelPacketWithoutMark(a.peekInPlace, false, done, func(bpf.Memory, bpf.Memory) { a.Jump(done) })
 		event, p := bpf.DeclareZero[Event](a.Builder), a.newClassifierParser(done)
 		_, optionOffset := p.parseTunnel(a.getGlobals(), event, "Source")
 		a.JumpIf(done, optionOffset.Is(0))

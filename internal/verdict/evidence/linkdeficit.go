@@ -1,0 +1,55 @@
+package evidence
+
+import (
+	"slices"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A device that removes a mark may also change the bytes of the fingerprint, as a firewall does that randomizes the IPv4
+// identification. The packet then matches nothing at the receiver, and only the counts show that it has arrived.
+
+// linkDeficit sums the runs of a link's flow counters.
+type linkDeficit struct {
+	hasAnchor bool
+	// enclosedCount is the vanished marks between two anchors.
+	enclosedCount int64
+	// hasDeficit is set if some run misses at least half as many packets as marks have vanished in it. isBalanced is set if none misses any.
+	hasDeficit, isBalanced bool
+}
+
+// doubtUncountedLoss withdraws the proofs by fingerprint of a link that has flow counters, unless some counter misses packets.
+func (s *summarizer) doubtUncountedLoss(link *suspectLink) {
+	if link.hasCheck(pb.MarkCheck_nothing_arrived) || !slices.ContainsFunc(link.vanished, func(mark passage) bool { return mark.from.isProvenLost() }) {
+		return
+	}
+	counted := s.measureLinkDeficit(link)
+	if !counted.hasAnchor || counted.hasDeficit || s.missesUnmarkedAfterAnchor(link) || s.missesUnmarkedByRequest(link) {
+		return
+	}
+	check := pb.MarkCheck_marks_unchecked
+	if counted.isBalanced && counted.enclosedCount > 0 {
+		check = pb.MarkCheck_marks_stripped
+	}
+	for _, mark := range link.vanished {
+		if mark.from.isProvenLost() {
+			mark.from.setMarkCheck(check)
+		}
+	}
+}
+
+func (s *summarizer) measureLinkDeficit(link *suspectLink) linkDeficit {
+	counted := linkDeficit{isBalanced: true}
+	for number, passages := range s.passages {
+		if !slices.ContainsFunc(passages, func(mark passage) bool { return s.isOnLink(mark.from, link) }) || s.getDirection(passages[0].packetID) != link.direction {
+			continue
+		}
+		for _, run := range s.listCopyRuns(uint16(number)) {
+			enclosedCount := countVanished(run.passages[:run.lastIndex+1])
+			counted.hasAnchor, counted.enclosedCount = true, counted.enclosedCount+enclosedCount
+			counted.hasDeficit = counted.hasDeficit || (run.deficit > 0 && 2*run.deficit >= enclosedCount)
+			counted.isBalanced = counted.isBalanced && run.deficit == 0 && !run.showsReordering()
+		}
+	}
+	return counted
+}

@@ -1,0 +1,93 @@
+package proof
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// The details of packets that vanished on the way to a switch which may not have watched for them. The last two are prefixes.
+const (
+	UnknownReceptionDetail = "its agent does not state which tunnels it watches"
+	UnwatchedPortPrefix    = "its agent does not watch "
+	UnwatchedSourcePrefix  = "its peers did not have "
+)
+
+// A switch is armed only for the tunnel packets that its hooks see and attribute to their sender.
+var tunnelWatched = premise[packetQuestion]{"TunnelWatched", pb.InconclusiveReason_hop_not_armed, func(q *packetQuestion) fact.Result {
+	return q.checkTunnelWatched(q.receiverEpoch)
+}}
+
+// checkTunnelWatched checks that epoch, which may have got the packets, watched each way in which their sender sent any that vanished.
+func (q *packetQuestion) checkTunnelWatched(epoch *fact.Epoch) fact.Result {
+	if !q.Applies(fact.ReceptionStated) {
+		return fact.Result{}
+	}
+	if epoch.Hop.GetIsReceptionUnknown() {
+		return q.failUnwatched(epoch.Hop, UnknownReceptionDetail)
+	}
+	reception, leave := epoch.GetWatermark().GetReception(), q.GetEvent(q.last)
+	if reception == nil {
+		return fact.Result{}
+	}
+	tunnels := slices.DeleteFunc(slices.Clone(q.Evidence.GetSentTunnels()), func(tunnel *pb.SentTunnel) bool {
+		return tunnel.GetSenderSwitchId() != q.epoch.GetSwitchId() || tunnel.GetReceiverSwitchId() != leave.GetPeer() || tunnel.GetLink() != leave.GetLink()
+	})
+	if len(tunnels) == 0 {
+		tunnels = []*pb.SentTunnel{{Link: leave.GetLink()}}
+	}
+	for _, tunnel := range tunnels {
+		if !watchesPort(reception, tunnel) {
+			return q.failUnwatched(epoch.Hop, describeUnwatchedPort(tunnel))
+		}
+		// The 16-byte mark has a record or a gap whatever its source, so it needs no known one.
+		if (tunnel.GetSourceAddress() != "" || leave.GetHasCompactMark()) && !q.watchesSource(epoch, tunnel) {
+			return q.failUnwatched(epoch.Hop, describeUnwatchedSource(tunnel, q.epoch.GetSwitchId()))
+		}
+	}
+	return fact.Result{}
+}
+
+func watchesPort(reception *pb.Reception, tunnel *pb.SentTunnel) bool {
+	return len(reception.GetPorts()) == 0 || slices.ContainsFunc(reception.GetPorts(), func(port *pb.WatchedPort) bool {
+		return port.GetUdpPort() == tunnel.GetDestinationPort() && port.GetLink() == tunnel.GetLink()
+	})
+}
+
+// watchesSource reports whether epoch has attributed the source address of tunnel to the sender since before the packets left.
+func (q *packetQuestion) watchesSource(epoch *fact.Epoch, tunnel *pb.SentTunnel) bool {
+	return slices.ContainsFunc(epoch.GetWatermark().GetReception().GetSenders(), func(sender *pb.WatchedSender) bool {
+		hasSource := slices.Contains(sender.GetAddresses(), tunnel.GetSourceAddress()) || (tunnel.GetIsSourceRecognized() && epoch.Hop == q.receiver)
+		return sender.GetPeer() == q.epoch.GetSwitchId() && hasSource && epoch.NewTime(sender.GetSince()).Precedes(q.transit.Start)
+	})
+}
+
+func describeUnwatchedPort(tunnel *pb.SentTunnel) string {
+	name := strings.NewReplacer("geneve", "Geneve", "vxlan_gpe", "VXLAN-GPE", "vxlan", "VXLAN").Replace(tunnel.GetLink().String())
+	if tunnel.GetDestinationPort() == 0 {
+		return UnwatchedPortPrefix + name + " on every UDP port, and the sender does not report its port"
+	}
+	return fmt.Sprintf("%s%s on UDP port %d", UnwatchedPortPrefix, name, tunnel.GetDestinationPort())
+}
+
+func describeUnwatchedSource(tunnel *pb.SentTunnel, senderID string) string {
+	if tunnel.GetSourceAddress() == "" {
+		return UnwatchedSourcePrefix + "an address that " + senderID + " is known to send from"
+	}
+	return UnwatchedSourcePrefix + tunnel.GetSourceAddress() + " for " + senderID + ", which sent from that address"
+}
+
+// failUnwatched returns one fact for all packets with hop and detail, so that their conclusions are equal.
+func (p *Prover) failUnwatched(hop *fact.Hop, detail string) fact.Result {
+	key := linkFactKey{kind: fact.TunnelUnwatched, receiver: hop, detail: detail}
+	if p.linkFacts == nil {
+		p.linkFacts = map[linkFactKey]*fact.Fact{}
+	}
+	if p.linkFacts[key] == nil {
+		p.linkFacts[key] = &fact.Fact{Kind: fact.TunnelUnwatched, SwitchID: hop.GetSwitchId(), Valid: fact.Always, Detail: detail}
+	}
+	return hop.Fail(p.linkFacts[key])
+}
