@@ -2,6 +2,7 @@ package etcdserver
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -41,7 +42,7 @@ func (r report) withCaller(name string) report {
 }
 
 func (r report) withBootstrapRequest() report {
-	r.IsBootstrapRequested = true
+	r.IsBootstrapRequested, r.InitialCluster = true, map[string]string{"c0": "c0:1", "c1": "c1:1", "c2": "c2:1"}
 	return r
 }
 
@@ -162,6 +163,29 @@ func TestDecideAdmission(t *testing.T) {
 		}))
 		if !strings.Contains(actual, test.expected) || strings.Contains(test.expected, ", term ") && actual != test.expected {
 			t.Errorf("%s: decision is %q, expected %q", test.name, actual, test.expected)
+		}
+	}
+}
+
+func TestOnlyTheRequestedInitialClusterForms(t *testing.T) {
+	original := map[string]string{"c1": "c1:1", "c2": "c2:1", "c3": "c3:1"}
+	grown := map[string]string{"c0": "c0:1", "c1": "c1:1", "c2": "c2:1", "c3": "c3:1"}
+	for expected, requestedIndexes := range map[string][]int{"c0 forms 4;": {0}, "c1 forms 3;": {2}, "": {0, 1}} {
+		var reports []report
+		for index, initialCluster := range []map[string]string{grown, original, original, original} {
+			member := newReport(index, 0, 0, 0)
+			member.InitialCluster, member.IsBootstrapRequested = initialCluster, slices.Contains(requestedIndexes, index)
+			reports = append(reports, member)
+		}
+		var actual string
+		for index, self := range reports {
+			peers := slices.Delete(slices.Clone(reports), index, index+1)
+			if decision, err := decideAdmission(observation{self: self, peers: peers, initialCluster: self.InitialCluster}); err == nil {
+				actual += fmt.Sprintf("%s forms %d;", self.Name, len(decision.founding.InitialCluster))
+			}
+		}
+		if actual != expected {
+			t.Errorf("with requests at %v: %q, expected %q", requestedIndexes, actual, expected)
 		}
 	}
 }

@@ -78,13 +78,26 @@ func (s *Server) serveBootstrap(writer http.ResponseWriter, request *http.Reques
 	}
 }
 
-// isBootstrapAllowed reports whether the controllers of seen may form a cluster if none has data.
-func isBootstrapAllowed(seen observation) bool {
-	isRequested := func(member report) bool {
-		_, isInitial := seen.initialCluster[member.Name]
-		return isInitial && member.IsBootstrapRequested
+// findRequestedCluster returns the members of the cluster that may form if no controller has data: the InitialCluster of the one
+// that has the operator's request. The controllers' lists can differ, and each would otherwise form its own.
+func findRequestedCluster(seen observation) (requested map[string]string, err error) {
+	if len(seen.initialCluster) == 1 {
+		return seen.initialCluster, nil
 	}
-	return len(seen.initialCluster) == 1 || isRequested(seen.self) || slices.ContainsFunc(seen.peers, isRequested)
+	seen.self.InitialCluster = seen.initialCluster
+	for _, member := range append([]report{seen.self}, seen.peers...) {
+		if !member.IsBootstrapRequested || len(member.InitialCluster) == 0 {
+			continue
+		}
+		if requested != nil && !maps.Equal(requested, member.InitialCluster) {
+			return nil, errors.New("`hoptrace cluster init` runs at controllers whose --initial-cluster differs; run it at one of them")
+		}
+		requested = member.InitialCluster
+	}
+	if _, isInitial := requested[seen.self.Name]; !isInitial {
+		return nil, errBootstrapNotRequested
+	}
+	return requested, nil
 }
 
 // checkInitialCluster returns an error if a controller with initialCluster would form a second cluster beside members

@@ -27,26 +27,27 @@ type founding struct {
 	ProcessIDs     []string          `json:"process_ids"`
 }
 
-// decideFounding forms a cluster only if every known controller answers with an empty disk, and isBootstrapAllowed.
+// decideFounding forms a cluster only if every known controller answers with an empty disk, and an operator asks for it.
 // A quorum of empty disks is not enough: the member that does not answer may hold the only copy of the data.
 // One member decides, so that members with different observations cannot form two clusters.
 func decideFounding(seen observation) (admission, error) {
 	if err := checkNoDataExists(seen); err != nil {
 		return admission{}, err
 	}
-	if !isBootstrapAllowed(seen) {
-		return admission{}, errBootstrapNotRequested
+	initialCluster, err := findRequestedCluster(seen)
+	if err != nil {
+		return admission{}, err
 	}
-	if firstName := slices.Min(slices.Collect(maps.Keys(seen.initialCluster))); firstName != seen.self.Name {
+	if firstName := slices.Min(slices.Collect(maps.Keys(initialCluster))); firstName != seen.self.Name {
 		return admission{}, fmt.Errorf("all disks are empty; waiting for %s to form the cluster", firstName)
 	}
 	processIDs := []string{seen.self.ProcessID}
 	for _, peer := range seen.peers {
-		if _, isInitial := seen.initialCluster[peer.Name]; isInitial {
+		if _, isInitial := initialCluster[peer.Name]; isInitial {
 			processIDs = append(processIDs, peer.ProcessID)
 		}
 	}
-	return admission{founding: &founding{ClusterToken: seen.self.ProcessID, InitialCluster: seen.initialCluster, ProcessIDs: processIDs}}, nil
+	return admission{founding: &founding{ClusterToken: seen.self.ProcessID, InitialCluster: initialCluster, ProcessIDs: processIDs}}, nil
 }
 
 // checkNoDataExists returns nil if every controller that an answer names has answered, and none can have a write.

@@ -48,8 +48,10 @@ func (i peerTLSInfo) ClientConfig() (*tls.Config, error) {
 	return config, err
 }
 
-// secureTransport makes an unused transport refuse and disconnect revoked peers.
+// secureTransport makes an unused transport refuse and disconnect revoked peers. It also makes it ignore HTTPS_PROXY, which is
+// meant for destinations outside the cluster.
 func (i peerTLSInfo) secureTransport(unused *http.Transport) (err error) {
+	unused.Proxy = nil
 	unused.TLSClientConfig, err = i.ClientConfig()
 	i.credentials.MonitorTransport(unused)
 	return err
