@@ -14,11 +14,12 @@ import (
 // A reader without the evidence needs these to tell whose addresses and rules a verdict has. All steps of a group have the
 // tuple of the same packet.
 
-// findRefusedPacket returns the first packet of group if a rule refused it and its marking is recorded, and otherwise nil.
+// findRefusedPacket returns the first packet of group if a rule or a shaper refused it and its marking is recorded, and otherwise nil.
 func findRefusedPacket(analysis *proof.Analysis, group *proof.Group) *pb.RefusedPacket {
 	drop := group.Site.Drop
 	hasRule := drop.GetRuleId()+drop.GetRuleGroup()+drop.GetRuleText()+drop.GetRuleName()+drop.GetAllowGroups() != "" || drop.GetIsDefaultDeny()
-	if !analysis.Applies(fact.DetailedResults) || !hasRule || !startsAtOrigin(analysis, group) {
+	hasShaper := analysis.Applies(fact.ShaperOwners) && drop.GetReason() == pb.DropReason_queue_full && drop.GetDetail() != ""
+	if !analysis.Applies(fact.DetailedResults) || !hasRule && !hasShaper || !startsAtOrigin(analysis, group) {
 		return nil
 	}
 	for _, step := range group.Steps {

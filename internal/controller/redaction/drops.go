@@ -49,6 +49,7 @@ func RedactDropHistory(ctx context.Context, view *table.View, nic *pb.NIC, histo
 		}
 	}
 	history.Series = redacted
+	hideUnprovenFields(history.ProtoReflect(), func(name string) bool { return name == history.GetPort() })
 	return nil
 }
 

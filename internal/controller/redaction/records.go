@@ -5,39 +5,37 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// ownsRecords reports whether the evidence and the late records have only the caller's ports, addresses and rules. They can have
-// more than the verdict, which shows one tuple for each node.
-func (r *redactor) ownsRecords() bool {
-	evidence := r.trace.GetEvidence()
-	events, flows := slices.Clip(evidence.GetEvents()), slices.Clip(evidence.GetFlows())
-	for _, late := range r.trace.GetLateRecords() {
-		events, flows = append(events, late.GetBatch().GetEvents()...), append(flows, late.GetBatch().GetFlows()...)
-	}
-	for _, loss := range evidence.GetUnmarkedLosses() {
-		events = append(events, &pb.Event{Kind: pb.EventKind_error, Drop: loss.GetDrop()})
-	}
-	r.addRecordedAddresses(evidence)
-	return !slices.ContainsFunc(events, func(event *pb.Event) bool { return !r.ownsEvent(event) }) &&
-		!slices.ContainsFunc(flows, func(seen *pb.NetworkFlow) bool { return !r.ownsFlow(seen.GetFlow()) }) &&
-		!slices.ContainsFunc(evidence.GetMarkedFlows(), func(marked *pb.MarkedFlow) bool { return !r.ownsEntryFlow(marked.GetFlow()) }) &&
-		!slices.ContainsFunc(evidence.GetDestinations(), func(destination *pb.Destination) bool {
-			return slices.ContainsFunc(destination.GetPorts(), func(name string) bool { return !r.isPortVisible(name) })
-		}) &&
-		!slices.ContainsFunc(evidence.GetOrigins(), func(origin *pb.Origin) bool {
-			return origin.GetDirection() == pb.Direction_reply && (!r.isPortVisible(origin.GetPort()) || !r.ownsFlow(origin.GetSelector()))
-		})
+// ownsRecords reports whether the evidence and the late records of records have only the caller's ports, addresses and rules. They
+// can have more than the verdict, which shows one tuple for each node. It may change records if they do not.
+func (r *redactor) ownsRecords(records *pb.Trace) bool {
+	r.addRecordedAddresses(records.GetEvidence())
+	isOwn := !hideUnprovenFields(records.ProtoReflect(), r.isPortVisible)
+	walkMessages(records.ProtoReflect(), func(message protoreflect.Message) { isOwn = isOwn && r.ownsRecordPart(message.Interface()) })
+	return isOwn
 }
 
-func (r *redactor) ownsEvent(event *pb.Event) bool {
-	if HasRule(event.GetDrop()) {
-		return r.isPortVisible(event.GetPeer()) && slices.ContainsFunc(r.shownDrops, func(shown *pb.Drop) bool { return proto.Equal(shown, event.GetDrop()) })
+// ownsRecordPart checks those fields of part that have the class checkedField.
+func (r *redactor) ownsRecordPart(part proto.Message) bool {
+	switch part := part.(type) {
+	case *pb.Drop:
+		return !HasRule(part) && !hasShaper(part) || slices.ContainsFunc(r.shownDrops, func(shown *pb.Drop) bool { return proto.Equal(shown, part) })
+	case *pb.Event:
+		hasSwitchAsPeer := part.GetKind() != pb.EventKind_error && proof.IsTunnel(part.GetLink())
+		return hasSwitchAsPeer || r.isPortVisible(part.GetPeer())
+	case *pb.NetworkFlow:
+		return r.ownsFlow(part.GetFlow())
+	case *pb.MarkedFlow:
+		return r.ownsEntryFlow(part.GetFlow())
+	case *pb.Origin:
+		return part.GetDirection() != pb.Direction_reply || r.ownsFlow(part.GetSelector())
 	}
-	return proof.IsTunnel(event.GetLink()) || r.isPortVisible(event.GetPeer())
+	return true
 }
 
 // addRecordedAddresses adds to knownAddresses those of the verdict's nodes, and those that packets had at a visible port. A

@@ -1,12 +1,14 @@
 // Package redaction removes from a trace what a caller who is limited to tenants may not see: the ports, addresses and rules
 // of other tenants. It fails closed: a rule stays only if its commit recorded it as the caller's, and another value only if
-// the request or a port of the caller shows that.
+// the request or a port of the caller shows that. A field that fieldClasses lacks is removed.
 package redaction
 
 import (
 	"context"
 	"net/netip"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/flow"
@@ -52,7 +54,7 @@ func NewFilter(view *table.View, tenants []string) *Filter {
 }
 
 // Redact changes trace, and progress unless that is nil.
-// If it hides anything, it removes the trace's wording, which must be derived afterwards.
+// If it hides anything but the records, it removes the trace's wording, which must be derived afterwards.
 func (f *Filter) Redact(ctx context.Context, trace *pb.Trace, progress *pb.Progress) error {
 	f.owner.ctx = ctx
 	r := &redactor{owner: &f.owner, trace: trace, knownAddresses: map[netip.Addr]bool{}}
@@ -65,6 +67,13 @@ func (f *Filter) Redact(ctx context.Context, trace *pb.Trace, progress *pb.Progr
 		r.redactNodes(result)
 		r.redactRefusedPackets(result)
 		r.redactLostFlows(result)
+		r.redactEndpoints(result)
+	}
+	// The verdict is redacted without regard to the records, so that a read with them shows the same one as a read without.
+	records := &pb.Trace{Evidence: trace.GetEvidence(), LateRecords: trace.GetLateRecords()}
+	trace.Evidence, trace.LateRecords = nil, nil
+	for _, shown := range []proto.Message{trace, progress} {
+		trace.IsRedacted = hideUnprovenFields(shown.ProtoReflect(), r.isPortVisible) || trace.GetIsRedacted()
 	}
 	for _, result := range directions {
 		for _, cause := range append(slices.Clip(result.GetUncertainties()), result.GetCause()) {
@@ -75,10 +84,14 @@ func (f *Filter) Redact(ctx context.Context, trace *pb.Trace, progress *pb.Progr
 			}
 		}
 	}
-	if trace.GetIsRedacted() || r.isNearEndLost || r.isSenderLost || !r.ownsRecords() || r.isIdleWithUnknownPeer() {
-		trace.Evidence, trace.LateRecords, trace.IsRedacted = nil, nil, true
-		trace.Wording, trace.Lead, trace.Summary, trace.NextStep = nil, nil, "", ""
+	switch {
+	case trace.GetIsRedacted() || r.isNearEndLost || r.isSenderLost || r.isIdleWithUnknownPeer():
+		trace.Wording, trace.Lead, trace.Summary, trace.NextStep, trace.IsRedacted = nil, nil, "", "", true
 		removeDropDetails(directions)
+	case r.ownsRecords(records):
+		trace.Evidence, trace.LateRecords = records.GetEvidence(), records.GetLateRecords()
+	default:
+		trace.IsRedacted = true
 	}
 	return r.err
 }
@@ -220,13 +233,20 @@ func (r *redactor) redactLostFlows(result *pb.DirectionResult) {
 	r.trace.IsRedacted = r.trace.GetIsRedacted() || len(result.GetLostFlows()) < flowCount
 }
 
+// redactEndpoints removes where the inventory has another tenant's NIC, and the addresses that were watched for a near end which the
+// caller has lost.
+func (r *redactor) redactEndpoints(result *pb.DirectionResult) {
+	if destination := result.GetDestination(); destination != nil &&
+		(len(destination.GetPorts()) == 0 || slices.ContainsFunc(destination.GetPorts(), func(name string) bool { return !r.isPortVisible(name) })) {
+		result.Destination, r.trace.IsRedacted = nil, true
+	}
+	if r.isNearEndLost || r.isSenderLost {
+		result.WatchedEntries = nil
+	}
+}
+
 func (r *redactor) redactNodes(result *pb.DirectionResult) {
 	for _, node := range result.GetNodes() {
-		for _, name := range []*string{&node.EntryPort, &node.ExitPort} {
-			if !r.isPortVisible(*name) {
-				*name, r.trace.IsRedacted = Placeholder, true
-			}
-		}
 		for _, seen := range []**pb.Flow{&node.FlowIn, &node.FlowOut} {
 			if *seen != nil && !r.isFlowVisible(result.GetDirection(), *seen) {
 				*seen, r.trace.IsRedacted = nil, true

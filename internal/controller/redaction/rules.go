@@ -7,7 +7,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// redactRules hides each rule of result unless its commit has recorded only tenants of the caller. A provisional result and a
+// redactRules hides each rule and shaper of result unless its commit has recorded only tenants of the caller. A provisional result and a
 // verdict of 0.3.0 or earlier have no such record.
 func (r *redactor) redactRules(result *pb.DirectionResult, isCommitted bool) {
 	for siteIndex, site := range result.GetLossSites() {
@@ -19,6 +19,8 @@ func (r *redactor) redactRules(result *pb.DirectionResult, isCommitted bool) {
 			r.shownDrops = append(r.shownDrops, site.GetDrop())
 		} else if HasRule(site.GetDrop()) {
 			site.Drop, r.trace.IsRedacted = HideRule(site.GetDrop()), true
+		} else if hasShaper(site.GetDrop()) {
+			site.Drop.Detail, site.RefusedPacket, r.trace.IsRedacted = "", nil, true
 		}
 	}
 }
@@ -50,6 +52,11 @@ func (r *redactor) redactRefusedPackets(result *pb.DirectionResult) {
 // HasRule reports whether drop tells of a rule or a group of rules.
 func HasRule(drop *pb.Drop) bool {
 	return drop.GetRuleId()+drop.GetRuleGroup()+drop.GetRuleText()+drop.GetRuleName()+drop.GetAllowGroups() != "" || drop.GetIsDefaultDeny()
+}
+
+// hasShaper reports whether the detail of drop is the rate limit of a port.
+func hasShaper(drop *pb.Drop) bool {
+	return drop.GetReason() == pb.DropReason_queue_full && drop.GetDetail() != ""
 }
 
 // HideRule returns drop without its rule.

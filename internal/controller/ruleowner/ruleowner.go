@@ -17,6 +17,9 @@ import (
 // sharedAddressSpace is that of RFC 6598, which networks use like private addresses.
 var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
 
+// receiverRuleGroup has the rules that OVN applies for a receiving port. That port may have an address that the inventory lacks.
+const receiverRuleGroup = "OVN to-lport"
+
 // unknownTenant stands for the tenant of a port or an address that the inventory does not decide.
 const unknownTenant = ""
 
@@ -86,7 +89,7 @@ func (f *finder) listTenants(result *pb.DirectionResult, site *pb.LossSite) (ten
 	}
 	isAtOwnSwitch := slices.Contains(slices.Concat(network.GetRouterIds(), network.GetGatewayIds()), site.GetSwitchId()) ||
 		isAtFirstHop && packet.GetEntryPort() != agent.ExternalPortName
-	if !isAtOwnSwitch || !f.isBoundOutside(result.GetDirection(), packet) {
+	if !isAtOwnSwitch || site.GetDrop().GetRuleGroup() == receiverRuleGroup || !f.isBoundOutside(result.GetDirection(), packet) {
 		return []string{unknownTenant}
 	}
 	return tenants

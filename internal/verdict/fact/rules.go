@@ -103,6 +103,8 @@ const (
 	UnverifiedPortsFirst
 	// ForwardShare: Replies that use the cap do not complete a forward sample that was stopped below a third of it.
 	ForwardShare
+	// ShaperOwners: A site with a shaper has a refused packet, whose ends show whose port that is.
+	ShaperOwners
 	// ExpectedExits: A verdict says where its packets were watched, where they left, and where the inventory expected them.
 	ExpectedExits
 	// ObservedCauses: A cause, a delay or a number in the wording is of the packets that its sentence names.
@@ -162,6 +164,8 @@ var formatRanges = [...]struct{ first, last uint32 }{
 	RestartsAtProbeOrigins: {5, FormatVersion},
 	UnverifiedPortsFirst:   {5, FormatVersion},
 	ForwardShare:           {5, FormatVersion},
+
+	ShaperOwners: {6, FormatVersion},
 
 	ExpectedExits:  {6, FormatVersion},
 	ObservedCauses: {6, FormatVersion},
