@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -19,8 +20,8 @@ type logicalTopology struct {
 	neighbors map[uuid][]uuid
 	// gatewayIDs has the chassis that can have a gateway port of each router.
 	gatewayIDs map[uuid][]string
-	// isProvider is set for a switch with a localnet port, which each chassis reaches by itself.
-	isProvider map[uuid]bool
+	// hasLocalnet is set for a switch that each chassis reaches by itself, and hasGatewayPort for one that a router's gateway port joins.
+	hasLocalnet, hasGatewayPort map[uuid]bool
 	// standbys has the chassis of each gateway port.
 	standbys [][]string
 	// floatingIPs has the NAT rules of each router, by their logical address.
@@ -30,12 +31,19 @@ type logicalTopology struct {
 // describeTopology ignores the chassis that switches lacks.
 func (r *replica) describeTopology(switches map[string]*pb.Switch) *logicalTopology {
 	t := &logicalTopology{
-		replica: r, neighbors: map[uuid][]uuid{}, gatewayIDs: map[uuid][]string{}, isProvider: map[uuid]bool{}, floatingIPs: map[uuid]map[string][]addressTranslation{},
+		replica: r, neighbors: map[uuid][]uuid{}, gatewayIDs: map[uuid][]string{}, floatingIPs: map[uuid]map[string][]addressTranslation{},
+		hasLocalnet: map[uuid]bool{}, hasGatewayPort: map[uuid]bool{},
 	}
-	datapaths := map[string]uuid{}
+	datapaths, isGatewayPort := map[string]uuid{}, map[string]bool{}
 	for _, port := range r.ports {
 		if port.Options["peer"] != "" {
 			datapaths[port.LogicalPort] = port.Datapath.getFirst()
+		}
+		switch port.Type {
+		case "chassisredirect":
+			isGatewayPort[cmp.Or(port.Options["distributed-port"], strings.TrimPrefix(port.LogicalPort, "cr-"))] = true
+		case "l3gateway":
+			isGatewayPort[port.LogicalPort] = true
 		}
 	}
 	for _, port := range r.ports {
@@ -43,8 +51,9 @@ func (r *replica) describeTopology(switches map[string]*pb.Switch) *logicalTopol
 		isAtRouter := r.datapaths[id].ExternalIDs["logical-router"] != ""
 		if peer := datapaths[port.Options["peer"]]; peer != "" && !isAtRouter {
 			t.neighbors[id] = append(t.neighbors[id], peer)
+			t.hasGatewayPort[id] = t.hasGatewayPort[id] || isGatewayPort[port.Options["peer"]]
 		}
-		t.isProvider[id] = t.isProvider[id] || port.Type == "localnet"
+		t.hasLocalnet[id] = t.hasLocalnet[id] || port.Type == "localnet"
 		if isAtRouter && (port.Type == "chassisredirect" || port.Type == "l3gateway") {
 			names := slices.DeleteFunc(r.listGatewayChassis(port), func(name string) bool { return switches[name] == nil })
 			t.gatewayIDs[id], t.standbys = append(t.gatewayIDs[id], names...), append(t.standbys, names)
@@ -90,11 +99,21 @@ func normalizeAddress(text string) string {
 	return ""
 }
 
-// listGateways returns the gateway chassis of the routers of a logical switch.
-func (t *logicalTopology) listGateways(switchID uuid) (names []string) {
-	if t.isProvider[switchID] {
+// isProvider reports whether traffic from outside reaches a logical switch without a router. A tenant's VLAN has a localnet port
+// too, but lies behind a router whose gateway port is elsewhere.
+func (t *logicalTopology) isProvider(switchID uuid) bool {
+	return t.hasLocalnet[switchID] && (t.hasGatewayPort[switchID] || len(t.listRouterGateways(switchID)) == 0)
+}
+
+// listGateways returns the chassis at which traffic from outside enters for a logical switch, unless that is a provider network.
+func (t *logicalTopology) listGateways(switchID uuid) []string {
+	if t.isProvider(switchID) {
 		return nil
 	}
+	return t.listRouterGateways(switchID)
+}
+
+func (t *logicalTopology) listRouterGateways(switchID uuid) (names []string) {
 	for _, routerID := range t.neighbors[switchID] {
 		names = append(names, t.gatewayIDs[routerID]...)
 	}
@@ -111,7 +130,7 @@ func (t *logicalTopology) addPublicAddresses(nic *pb.NIC, port followedBinding) 
 			rules = append(rules, t.floatingIPs[routerID][address]...)
 		}
 	}
-	addresses, hasCentralAddress, isOwnGateway := []string{normalizeAddress(port.ExternalIDs["neutron:port_fip"])}, false, t.isProvider[switchID]
+	addresses, hasCentralAddress, isOwnGateway := []string{normalizeAddress(port.ExternalIDs["neutron:port_fip"])}, false, t.isProvider(switchID)
 	for _, rule := range rules {
 		if cmp.Or(rule.LogicalPort.getFirst(), port.LogicalPort) == port.LogicalPort {
 			isDistributed := len(rule.LogicalPort) > 0 && len(rule.HardwareAddress) > 0
@@ -119,15 +138,18 @@ func (t *logicalTopology) addPublicAddresses(nic *pb.NIC, port followedBinding) 
 			hasCentralAddress, isOwnGateway = hasCentralAddress || !isDistributed, isOwnGateway || isDistributed
 		}
 	}
-	if t.isProvider[switchID] {
-		addresses = append(addresses, nic.GetAddresses()...)
+	// Tenants choose the private addresses of their VLANs, so only a gateway port shows that such an address is unique.
+	for _, address := range nic.GetAddresses() {
+		if t.isProvider(switchID) && (t.hasGatewayPort[switchID] || !netip.MustParseAddr(address).IsPrivate()) {
+			addresses = append(addresses, address)
+		}
 	}
 	nic.PublicAddresses = slices.DeleteFunc(sortUnique(addresses), func(address string) bool { return address == "" })
 	if isOwnGateway {
 		nic.GatewayIds = []string{nic.GetSwitchId()}
 	}
 	if isOwnGateway && hasCentralAddress {
-		nic.GatewayIds = sortUnique(append(nic.GatewayIds, t.listGateways(switchID)...))
+		nic.GatewayIds = sortUnique(append(nic.GatewayIds, t.listRouterGateways(switchID)...))
 	}
 }
 
