@@ -73,12 +73,13 @@ func (s *Service) handleHeartbeat(heartbeat *pb.ControllerHeartbeat, isFromListi
 	} else if name != s.config.Name {
 		s.clock.AddReading(name, s.now(), time.Unix(0, heartbeat.GetWallTime()))
 	}
-	if isFromListing {
-		return
-	}
 	var memberNames []string
 	if s.config.ListMemberNames != nil {
 		memberNames = s.config.ListMemberNames()
+	}
+	s.config.Store.SetHasEarlierArchiver(s.upgrade.hasEarlierController(s.now(), memberNames))
+	if isFromListing {
+		return
 	}
 	s.clock.RetainPeers(s.now(), memberNames)
 	if s.upgrade.isComplete(s.now(), memberNames) {

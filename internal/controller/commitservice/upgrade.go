@@ -33,3 +33,13 @@ func (u *upgradeProgress) isComplete(now time.Duration, memberNames []string) bo
 	}
 	return !slices.ContainsFunc(memberNames, func(name string) bool { return !u.isUpgraded[name] })
 }
+
+// hasEarlierController reports whether a controller that can archive is known to run release 0.3.0.
+func (u *upgradeProgress) hasEarlierController(now time.Duration, memberNames []string) bool {
+	for name, isUpgraded := range u.isUpgraded {
+		if !isUpgraded && (slices.Contains(memberNames, name) || len(memberNames) == 0 && now-u.lastEarlierTime < upgradeQuietPeriod) {
+			return true
+		}
+	}
+	return false
+}

@@ -23,3 +23,17 @@ func TestUpgradeIsCompleteOnlyWhenNoEarlierControllerCanReturn(t *testing.T) {
 		t.Error("without members, expected the upgrade to be complete exactly upgradeQuietPeriod after the last earlier heartbeat")
 	}
 }
+
+func TestEarlierControllerCountsOnlyWhileItCanArchive(t *testing.T) {
+	var progress upgradeProgress
+	progress.addHeartbeat(time.Minute, &pb.ControllerHeartbeat{Name: "a"})
+	if !progress.hasEarlierController(2*upgradeQuietPeriod, []string{"a", "b"}) || !progress.hasEarlierController(2*time.Minute, nil) {
+		t.Error("expected a member, or a recent controller of an external etcd, to count")
+	}
+	if progress.hasEarlierController(time.Minute, []string{"b"}) || progress.hasEarlierController(2*upgradeQuietPeriod, nil) {
+		t.Error("expected a removed or long silent controller not to count")
+	}
+	if progress.addHeartbeat(time.Minute, &pb.ControllerHeartbeat{Name: "a", IgnoresSwitchAddresses: true}); progress.hasEarlierController(time.Minute, nil) {
+		t.Error("expected an upgraded controller not to count")
+	}
+}

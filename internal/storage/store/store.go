@@ -58,6 +58,7 @@ type Store struct {
 	// honouredPauseID belongs to runInventoryWrites.
 	honouredPauseID      string
 	omitsSwitchAddresses atomic.Bool
+	hasEarlierArchiver   atomic.Bool
 	clusterClock         atomic.Pointer[func() time.Time]
 	// recentHead is valid until inventoryChangeCount grows, as it does with each change that s makes or sees.
 	recentHead           atomic.Pointer[inventoryHead]

@@ -200,13 +200,16 @@ func newUpdateWrite(update *pb.StoredUpdate, priority priority) (*write, error) 
 
 // buildWrite first stores the evidence of change, if that does not fit.
 func (s *Store) buildWrite(ctx context.Context, change *traceChange) (*write, error) {
-	if ruleowner.HasRefusedPacket(change.decided) {
+	isArchivedWhole := !s.hasEarlierArchiver.Load()
+	if isArchivedWhole && ruleowner.HasRefusedPacket(change.decided) {
 		change.verdict.RuleOwners = s.findRuleOwners(ctx, change)
 	}
-	if change.verdict != nil {
+	if isArchivedWhole && change.verdict != nil {
 		if err := s.addWording(ctx, change); err != nil {
 			return nil, err
 		}
+	}
+	if change.verdict != nil {
 		if err := s.storeEvidence(ctx, change.tag, change.previous, change.verdict); err != nil {
 			return nil, err
 		}

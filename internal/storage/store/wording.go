@@ -18,6 +18,10 @@ import (
 // The wording is stored beside the verdict and not in it. A controller of 0.3.0 would return an unknown field of a verdict
 // without redaction. See journal/stored-wording.md.
 
+// SetHasEarlierArchiver says whether a controller of 0.3.0 may archive the next verdicts. It would drop their wording and the owners of
+// their rules, and so change what was reported. They are then stored without both, as that release stores them.
+func (s *Store) SetHasEarlierArchiver(hasEarlier bool) { s.hasEarlierArchiver.Store(hasEarlier) }
+
 // getLoggedRequest returns the encoded pb.StoredTrace of tag, or nil unless the table has it. It does not wait.
 func (s *Store) getLoggedRequest(tag mark.Tag) (encoded []byte) {
 	s.replica.readLoaded(func(current *Snapshot) {
@@ -30,7 +34,8 @@ func (s *Store) getLoggedRequest(tag mark.Tag) (encoded []byte) {
 	return encoded
 }
 
-// addWording stores the wording of the verdict of change with it. A trace whose request is damaged gets none.
+// addWording stores the wording of the verdict of change with it. A trace whose request is damaged gets none, and neither does one
+// whose wording fails: the verdict must be stored all the same.
 func (s *Store) addWording(ctx context.Context, change *traceChange) error {
 	encoded := change.request
 	if encoded == nil {
@@ -53,7 +58,7 @@ func (s *Store) addWording(ctx context.Context, change *traceChange) error {
 		change.verdict.Wording, err = layout.CompressMessage(wording)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: wording: %w", ErrInvalidUpdate, err)
+		s.logger.Error("a verdict is stored without its wording", "trace", trace.GetId(), "error", err)
 	}
 	return nil
 }
