@@ -50,13 +50,14 @@ func newImportOVNCommand() *cobra.Command {
 		northbound := southbound
 		northbound.Addresses, northbound.Position = *northboundAddresses, &ovn.ClusterPosition{}
 		var reportedNotices map[string]bool
+		aliases := networkAliases{}
 		for hasImported := false; ; {
 			var stored *pb.InventoryEntries
 			err := ovn.FollowInventory(s.ctx, southbound, northbound, *agentPort, func(entries *pb.InventoryEntries, databaseName string) error {
 				options.source = cmp.Or(options.source, databaseName) // The name stays if the database is rebuilt meanwhile.
 				inventory.SetDefaultSource(entries, options.source)
 				reportedNotices = s.printNewNotices(reportedNotices, removeInvalidEntries(entries))
-				if err := s.storeInventory(options, stored, entries); err != nil {
+				if err := s.storeWithAliases(options, aliases, stored, entries); err != nil {
 					return err
 				}
 				if stored, hasImported = entries, true; !*follows {

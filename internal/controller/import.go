@@ -120,6 +120,9 @@ func (c *Controller) applyImport(ctx context.Context, received *receivedImport) 
 		return nil, err
 	}
 	defer merge.Close()
+	if len(merge.ContestedNetworks) > 0 {
+		return nil, newContestedNetworksError(merge.ContestedNetworks)
+	}
 	importBytes, err := store.EstimateImportBytes(merge.Buckets)
 	if err == nil {
 		err = c.store.CheckQuota(importBytes)
@@ -159,6 +162,23 @@ func (c *Controller) applyImport(ctx context.Context, received *receivedImport) 
 		c.config.Logger.Warn("the previous inventory is left to the next cleanup", "error", err)
 	}
 	return response, nil
+}
+
+// newContestedNetworksError has the IDs of networks as a detail of type pb.InventoryEntries.
+func newContestedNetworksError(networks []*pb.Network) error {
+	const maxListedCount = 100
+	err := newError(connect.CodeFailedPrecondition, "network %q belongs to source %q and has its NICs, which the import would give from tenant %q to another "+
+		"(networks like that: %d); nothing was imported. Give the imported network another ID", networks[0].GetId(), networks[0].GetSource(), networks[0].GetTenant(), len(networks))
+	listed := &pb.InventoryEntries{}
+	for _, network := range networks[:min(len(networks), maxListedCount)] {
+		listed.Networks = append(listed.Networks, &pb.Network{Id: network.GetId()})
+	}
+	detail, detailError := connect.NewErrorDetail(listed)
+	if detailError != nil {
+		return detailError
+	}
+	err.AddDetail(detail)
+	return err
 }
 
 // describeImport compares entries and not only their number, because the file of another cluster may have as many. counts

@@ -57,7 +57,7 @@ func TestBackupOfAnotherClusterReplacesNoFile(t *testing.T) {
 	testrequire.NoError(t, builder.AddEntries(&pb.InventoryEntries{Networks: []*pb.Network{{Id: "net-1", Tenant: "tenant-1"}}}))
 	buckets, counts, err := builder.Finish()
 	testrequire.NoError(t, err)
-	testrequire.NoError(t, lostStore.ImportInventory(t.Context(), buckets, counts, func(*store.Inventory) error { return nil }))
+	testrequire.NoError(t, storetest.ImportInventory(t.Context(), lostStore, buckets, counts))
 	for range 2 {
 		testrequire.NoError(t, saveBackup(command, lost, []string{path}))
 	}

@@ -26,6 +26,8 @@ type Schema struct {
 	TextColumns []string
 	// ExactColumns have common words as names, so an unknown field that resembles one of them is ignored like any other.
 	ExactColumns []string
+	// CommonWords are in the names of many unrelated fields, so sharing only these with a column is no resemblance.
+	CommonWords []string
 }
 
 // findColumn matches name without regard to letter case, spaces, hyphens and underscores. It returns -1 for an unknown name.
@@ -121,14 +123,14 @@ func (s *Schema) findIntendedColumn(name string, present []int) string {
 		if isMisspelling(foldName(name), foldName(column)) {
 			return column
 		}
-		sharedCount := 0
+		sharedCount, sharesRareWord := 0, false
 		for _, known := range listWords(column) {
 			if slices.ContainsFunc(words, func(word string) bool { return isMisspelling(word, known) }) {
-				sharedCount++
+				sharedCount, sharesRareWord = sharedCount+1, sharesRareWord || !slices.Contains(s.CommonWords, known)
 			}
 		}
 		// Most of the name must come from the field: "Dst" does, and "Reply to customer" does not.
-		if sharedCount > bestCount && 2*sharedCount >= len(words) {
+		if sharesRareWord && sharedCount > bestCount && 2*sharedCount >= len(words) {
 			intended, bestCount = column, sharedCount
 		}
 	}

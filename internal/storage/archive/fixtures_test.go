@@ -336,7 +336,7 @@ func (n *testNode) importInventory(agentAddress string, vmCount int) {
 	testrequire.NoError(n.t, builder.AddEntries(entries))
 	buckets, counts, err := builder.Finish()
 	testrequire.NoError(n.t, err)
-	testrequire.NoError(n.t, n.store.ImportInventory(n.t.Context(), buckets, counts, func(*store.Inventory) error { return nil }))
+	testrequire.NoError(n.t, storetest.ImportInventory(n.t.Context(), n.store, buckets, counts))
 }
 
 func (n *testNode) createBackup() []byte {

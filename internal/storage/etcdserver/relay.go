@@ -7,7 +7,8 @@ import (
 	"net/http"
 )
 
-const maxRelayedBytes = 1 << 20
+// maxRelayedBytes exceeds the largest update of the inventory that the API accepts.
+const maxRelayedBytes = 9 << 20
 
 var errNoLeaderHandler = errors.New("this controller has not opened the store")
 

@@ -58,6 +58,7 @@ var labelColumns = []column{columnZone, columnRack}
 var schema = &rowfile.Schema{
 	Columns:      columnNames[:],
 	ExactColumns: []string{columnNames[columnZone], columnNames[columnRack], columnNames[columnSource]},
+	CommonWords:  []string{"group"},
 	ListColumns: []string{
 		columnNames[columnRouterIDs], columnNames[columnGatewayIDs], columnNames[columnAddresses], columnNames[columnPublicAddresses],
 	},

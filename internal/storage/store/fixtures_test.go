@@ -173,11 +173,6 @@ func (v *activeView) waitForRemoval(t testing.TB, tag mark.Tag) {
 // importInventory imports vmCount VMs on the switch host-1, which has agentAddress.
 func importInventory(t testing.TB, s *store.Store, agentAddress string, vmCount int) {
 	t.Helper()
-	requireNoError(t, importApprovedInventory(t, s, agentAddress, vmCount, func(*store.Inventory) error { return nil }))
-}
-
-func importApprovedInventory(t testing.TB, s *store.Store, agentAddress string, vmCount int, approve func(*store.Inventory) error) error {
-	t.Helper()
 	entries := &pb.InventoryEntries{
 		Switches: []*pb.Switch{{Id: "host-1", AgentAddress: agentAddress}},
 		Networks: []*pb.Network{{Id: "net-1", Tenant: "tenant-1"}},
@@ -189,7 +184,7 @@ func importApprovedInventory(t testing.TB, s *store.Store, agentAddress string, 
 	requireNoError(t, builder.AddEntries(entries))
 	buckets, counts, err := builder.Finish()
 	requireNoError(t, err)
-	return s.ImportInventory(t.Context(), buckets, counts, approve)
+	requireNoError(t, storetest.ImportInventory(t.Context(), s, buckets, counts))
 }
 
 func newNIC(index int) *pb.NIC {

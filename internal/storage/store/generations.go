@@ -77,28 +77,8 @@ func EstimateImportBytes(buckets *table.Buckets) (byteCount int64, err error) {
 	return int64(float64(buckets.TotalBytes()) * float64(compressedBytes) / float64(max(sampledBytes, 1))), nil
 }
 
-// ImportInventory writes buckets as a new generation, and then makes that the inventory in one write.
-// RemoveUnusedGenerations removes what it replaces or leaves unfinished. It returns ErrNoSpace, and removes what it has
-// written, as soon as the rest would take the space of the running traces.
-//
-// It replaces only a generation for which approve has returned nil, and calls approve again if another import ends first.
-func (s *Store) ImportInventory(ctx context.Context, buckets *table.Buckets, counts table.Counts, approve func(replaced *Inventory) error) error {
-	defer s.inventoryChangeCount.Add(1)
-	replaced, err := s.ReadInventory(ctx)
-	if err == nil {
-		err = approve(replaced)
-	}
-	if err != nil {
-		return err
-	}
-	head, err := s.stageGeneration(ctx, buckets, counts)
-	if err != nil {
-		return err
-	}
-	return s.commitGeneration(ctx, head, replaced.head.GetGeneration(), approve)
-}
-
-// stageGeneration writes buckets as a new generation, and returns its head.
+// stageGeneration writes buckets as a new generation, and returns its head. It returns ErrNoSpace, and removes what it has written,
+// as soon as the rest would take the space of the running traces.
 func (s *Store) stageGeneration(ctx context.Context, buckets *table.Buckets, counts table.Counts) (*pb.StoredInventory, error) {
 	head := &pb.StoredInventory{Generation: rand.Uint64(), SwitchesId: rand.Uint64(), WriteId: rand.Uint64()}
 	addCounts(head, counts)
@@ -148,48 +128,6 @@ func (s *Store) stageGeneration(ctx context.Context, buckets *table.Buckets, cou
 		return nil, err
 	}
 	return head, nil
-}
-
-// commitGeneration makes head, whose generation is staged, the inventory. Updates since the approval do not prevent that.
-func (s *Store) commitGeneration(ctx context.Context, head *pb.StoredInventory, approvedGeneration uint64, approve func(*Inventory) error) error {
-	stateKey := layout.FormatGenerationKey(head.GetGeneration())
-	isStaging := kv.CompareValue(stateKey, generationStaging)
-	for {
-		replaced, err := s.ReadInventory(ctx)
-		if err != nil {
-			return err
-		}
-		if generation := replaced.head.GetGeneration(); generation != approvedGeneration {
-			if err := approve(replaced); err != nil {
-				return errors.Join(err, s.removeGeneration(ctx, head.GetGeneration(), isStaging))
-			}
-			approvedGeneration = generation
-			continue
-		}
-		operations := []clientv3.Op{clientv3.OpPut(layout.InventoryKey, layout.EncodeMessage(head)), clientv3.OpPut(stateKey, generationComplete)}
-		conditions := []clientv3.Cmp{isStaging, kv.CompareAbsent(layout.InventoryKey)}
-		if replaced.headModRevision != 0 {
-			// Updates change the head, so it is the state of the replaced generation that shows another import.
-			replacedKey := layout.FormatGenerationKey(approvedGeneration)
-			operations = append(operations, clientv3.OpPut(replacedKey, generationAbandoned))
-			state, err := s.Read(ctx, clientv3.OpGet(replacedKey, clientv3.WithRev(replaced.source.revision), clientv3.WithKeysOnly()))
-			if err != nil {
-				return err
-			}
-			conditions[1] = kv.CompareUnchanged(replacedKey, kv.GetKeyValue(state.Responses[0]).GetModRevision())
-		}
-		response, err := s.WriteIf(ctx, kv.BulkWrite, conditions, operations, clientv3.OpGet(stateKey))
-		if err != nil || response.GetSucceeded() {
-			return err
-		}
-		switch string(kv.GetValue(response.Responses[0])) {
-		case generationComplete: // An earlier attempt of this write succeeded.
-			return nil
-		case generationStaging:
-		default:
-			return errImportAbandoned
-		}
-	}
 }
 
 // ListInventoryValues returns the values that make the buckets of head's generation the inventory.

@@ -70,7 +70,8 @@ func (s *Store) runUpdateRelay(ctx context.Context) {
 	}
 }
 
-// buildUpdatePart gives IDs to as many of the first updates as fit one request, which may be none, and returns that request.
+// buildUpdatePart gives IDs to as many of the first updates as fit one request, and returns that request. A large update goes alone.
+// The request is empty while the relay is unusable.
 func (s *Store) buildUpdatePart(updates []*inventoryUpdate) *pb.WritePart {
 	part, byteCount := &pb.WritePart{}, 0
 	sinceRevision, _ := s.history.getLatest()
@@ -79,7 +80,7 @@ func (s *Store) buildUpdatePart(updates []*inventoryUpdate) *pb.WritePart {
 	}
 	for _, update := range updates {
 		encoded, err := proto.Marshal(update.request)
-		if byteCount += len(encoded); err != nil || byteCount > maxRelayedBytes {
+		if byteCount += len(encoded); err != nil || byteCount > maxRelayedBytes && len(part.GetInventoryUpdates()) > 0 {
 			break
 		}
 		if update.id == 0 {

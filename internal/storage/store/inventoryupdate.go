@@ -172,7 +172,7 @@ func (s *Store) writeUpdates(ctx context.Context, pending []*inventoryUpdate) []
 	}
 	if write.pauseID != "" && write.pauseID != s.honouredPauseID {
 		s.honouredPauseID = write.pauseID
-		s.pauseForImport(ctx, write.base.Version())
+		s.pauseForImport(ctx, write.base.Version(), write.pauseID)
 	}
 	return pending[len(write.results):]
 }

@@ -39,7 +39,7 @@ func importFleet(t *testing.T, s *store.Store, count int) {
 	requireNoError(t, builder.AddEntries(entries))
 	buckets, counts, err := builder.Finish()
 	requireNoError(t, err)
-	requireNoError(t, s.ImportInventory(t.Context(), buckets, counts, func(*store.Inventory) error { return nil }))
+	requireNoError(t, storetest.ImportInventory(t.Context(), s, buckets, counts))
 }
 
 func newFleetNIC(vmIndex, switchIndex, networkIndex int) *pb.NIC {

@@ -16,21 +16,13 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// ErrMergeOutdated is returned by ImportMerge if another import has ended first. The caller merges again.
-var ErrMergeOutdated = errors.New("another import has replaced the inventory")
+// ErrMergeOutdated is returned by ImportMerge if the caller must merge again.
+var ErrMergeOutdated = table.ErrMergeOutdated
 
-// ImportMerge is ImportInventory for merge, which was made from base. The caller has pinned the revision of base. Updates of
-// the kept entries that end meanwhile are kept too.
+// ImportMerge writes merge, which was made from base, as a new generation, and then makes that the inventory in one write. The caller
+// has pinned the revision of base. Updates of other sources that end meanwhile are kept. RemoveUnusedGenerations removes what it
+// replaces or leaves unfinished.
 func (s *Store) ImportMerge(ctx context.Context, base *Inventory, merge *table.Merge) error {
-	checkGeneration := func(current *Inventory) error {
-		if current.head.GetGeneration() != base.head.GetGeneration() {
-			return ErrMergeOutdated
-		}
-		return nil
-	}
-	if !merge.KeepsEntries() {
-		return s.ImportInventory(ctx, merge.Buckets, merge.Counts, checkGeneration)
-	}
 	defer s.inventoryChangeCount.Add(1)
 	head, err := s.stageGeneration(ctx, merge.Buckets, merge.Counts)
 	if err != nil {
@@ -45,7 +37,12 @@ func (s *Store) ImportMerge(ctx context.Context, base *Inventory, merge *table.M
 		if err != nil {
 			return err
 		}
-		if err = checkGeneration(current); err == nil {
+		switch {
+		case current.head.GetGeneration() != base.head.GetGeneration():
+			err = ErrMergeOutdated
+		case attemptCount > maxCommitAttemptCount:
+			err = errImportOvertaken
+		default:
 			err = s.replayUpdates(ctx, replay, head, current)
 		}
 		if err != nil {
@@ -53,8 +50,10 @@ func (s *Store) ImportMerge(ctx context.Context, base *Inventory, merge *table.M
 		}
 		operations := []clientv3.Op{
 			clientv3.OpPut(layout.InventoryKey, layout.EncodeMessage(head)), clientv3.OpPut(stateKey, generationComplete),
-			clientv3.OpPut(layout.FormatGenerationKey(base.head.GetGeneration()), generationAbandoned), clientv3.OpDelete(formatReplayKey(head)),
-			clientv3.OpDelete(layout.UpdatePauseKey),
+			clientv3.OpDelete(formatReplayKey(head)), clientv3.OpDelete(layout.UpdatePauseKey),
+		}
+		if current.headModRevision != 0 {
+			operations = append(operations, clientv3.OpPut(layout.FormatGenerationKey(base.head.GetGeneration()), generationAbandoned))
 		}
 		response, err := s.WriteIf(ctx, kv.InteractiveWrite, []clientv3.Cmp{isStaging, kv.CompareUnchanged(layout.InventoryKey, current.headModRevision)},
 			operations, clientv3.OpGet(stateKey))
@@ -69,15 +68,23 @@ func (s *Store) ImportMerge(ctx context.Context, base *Inventory, merge *table.M
 			return errImportAbandoned
 		}
 		// Steady updates would void every attempt. A pause helps once the replay has caught up, or if it does not by itself.
-		if time.Since(startTime) < maxUpdatePause/2 || attemptCount >= maxUnpausedAttemptCount {
-			if err := s.requestUpdatePause(ctx); err != nil {
+		if duration := time.Since(startTime); duration < minUpdatePause/2 || attemptCount >= maxUnpausedAttemptCount {
+			if err := s.requestUpdatePause(ctx, pauseFactor*duration); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-const maxUnpausedAttemptCount = 5
+const (
+	maxUnpausedAttemptCount = 5
+	maxCommitAttemptCount   = 20
+	// A pause must cover its own request and the next attempt, so it is pauseFactor times as long as the last attempt.
+	pauseFactor = 3
+)
+
+var errImportOvertaken = fmt.Errorf("%w: updates of the inventory overtook %d attempts of this controller to commit the import; "+
+	"nothing was imported, so try a controller with a faster disk or network", ErrUnavailable, maxCommitAttemptCount)
 
 // updateReplay applies the updates that end during an import to its staged generation.
 type updateReplay struct {

@@ -87,3 +87,28 @@ func TestImportKeepsTheUpdatesThatOtherSourcesMakeMeanwhile(t *testing.T) {
 		t.Error("source a has removed a NIC of source b")
 	}
 }
+
+func TestImportKeepsTheUpdatesThatAddTheSecondSource(t *testing.T) {
+	t.Parallel()
+	_, client := storetest.StartServer(t, storetest.NewConfig(t))
+	s := storetest.Open(t, client)
+	outdated := mergeSource(t, s, "a", 7)
+	requireNoError(t, mergeSource(t, s, "a", 1)())
+	if err := outdated(); !errors.Is(err, store.ErrMergeOutdated) {
+		t.Errorf("a first import that another has overtaken ends with %v, expected ErrMergeOutdated", err)
+	}
+	commit := mergeSource(t, s, "a", 2)
+	added := &pb.InventoryEntries{
+		Switches: []*pb.Switch{{Id: "b", AgentAddress: "a:1"}}, Networks: []*pb.Network{{Id: "b", Tenant: "t"}}, Nics: []*pb.NIC{newSourceNIC("b", 1)},
+	}
+	inventory.SetDefaultSource(added, "b")
+	requireNoError(t, s.UpdateInventory(t.Context(), added, nil))
+	requireNoError(t, commit())
+	requireNICs(t, s, "a2 10.0.0.2", "b1 10.0.0.1")
+
+	commit = mergeSource(t, s, "c", 1)
+	requireNoError(t, s.UpdateInventory(t.Context(), &pb.InventoryEntries{Networks: []*pb.Network{{Id: "c", Tenant: "other", Source: "b"}}}, nil))
+	if err := commit(); !errors.Is(err, store.ErrMergeOutdated) {
+		t.Errorf("an import whose network another source has created meanwhile ends with %v, expected ErrMergeOutdated", err)
+	}
+}

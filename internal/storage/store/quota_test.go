@@ -114,7 +114,7 @@ func TestImportThatOutgrowsTheQuotaIsRefusedAndRemoved(t *testing.T) {
 	requireNoError(t, builder.AddEntries(entries))
 	buckets, counts, err := builder.Finish()
 	requireNoError(t, err)
-	if err := s.ImportInventory(newTimeoutContext(t, storetest.Timeout), buckets, counts, func(*store.Inventory) error { return nil }); !errors.Is(err, store.ErrNoSpace) {
+	if err := storetest.ImportInventory(newTimeoutContext(t, storetest.Timeout), s, buckets, counts); !errors.Is(err, store.ErrNoSpace) {
 		t.Errorf("error = %v, expected ErrNoSpace", err)
 	}
 	requireNoAlarm(t, server)

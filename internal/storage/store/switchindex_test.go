@@ -22,7 +22,7 @@ func TestEachControllerIndexesALargeImportBySwitchBeforeAnySearch(t *testing.T) 
 	buckets, counts, err := builder.Finish()
 	requireNoError(t, err)
 	counts.NICCount = 3_000_000
-	requireNoError(t, importer.ImportInventory(t.Context(), buckets, counts, func(*store.Inventory) error { return nil }))
+	requireNoError(t, storetest.ImportInventory(t.Context(), importer, buckets, counts))
 	for _, s := range []*store.Store{importer, follower} {
 		current, err := s.ReadInventory(t.Context())
 		requireNoError(t, err)

@@ -16,6 +16,9 @@ const sourceField = 145
 // entryTables hold entries. addressTable is derived from vmTable.
 var entryTables = []hashTable{switchTable, networkTable, vmTable}
 
+// ErrMergeOutdated says that the inventory has changed in a way that a Merge cannot follow. The caller merges again.
+var ErrMergeOutdated = errors.New("another import, or an update of an imported network, has ended first")
+
 // Merge is an import together with the current entries of the sources that it does not replace.
 type Merge struct {
 	// Buckets and Counts are those of the whole new inventory.
@@ -26,9 +29,13 @@ type Merge struct {
 	// TakenCount is the number of imported entries that replace one of another named source. FirstTaken describes one.
 	TakenCount int
 	FirstTaken string
+	// ContestedNetworks are those of other sources that the import would give to another tenant, together with kept NICs.
+	ContestedNetworks []*pb.Network
 
-	imported   *Buckets
-	isReplaced map[string]bool
+	// transferredNetworks has the candidates for ContestedNetworks by ID.
+	transferredNetworks map[string]*pb.Network
+	imported            *Buckets
+	isReplaced          map[string]bool
 	// builder is nil unless an entry is kept.
 	builder *Builder
 }
@@ -36,7 +43,7 @@ type Merge struct {
 // MergeImport returns the inventory that results if imported, which has counts, replaces the entries of v whose source
 // isReplaced, and those with the name of one of its own. The caller must call Close unless there is an error.
 func (v *View) MergeImport(ctx context.Context, imported *Buckets, counts Counts, isReplaced map[string]bool) (*Merge, error) {
-	m := &Merge{Buckets: imported, Counts: counts, imported: imported, isReplaced: isReplaced}
+	m := &Merge{Buckets: imported, Counts: counts, imported: imported, isReplaced: isReplaced, transferredNetworks: map[string]*pb.Network{}}
 	var err error
 	for _, table := range entryTables {
 		if err == nil {
@@ -61,9 +68,6 @@ func (m *Merge) Close() {
 		m.builder.Close()
 	}
 }
-
-// KeepsEntries reports whether the result has entries that the import lacks.
-func (m *Merge) KeepsEntries() bool { return m.builder != nil }
 
 func indexRecords(table hashTable, bucket []byte) map[entryKey][]byte {
 	values := map[entryKey][]byte{}
@@ -91,11 +95,19 @@ func (m *Merge) keepEntries(table hashTable, id BucketID, bucket []byte) (err er
 				return err
 			}
 		}
-		if name := table.getEntryKey(key, value); imported[name] == nil {
+		name := table.getEntryKey(key, value)
+		if imported[name] == nil {
 			kept = appendRecord(kept, string(key), value)
-		} else if source != "" {
+			continue
+		}
+		if source != "" {
 			m.TakenCount++
 			m.FirstTaken = fmt.Sprintf("%s of source %q", table.describeEntry(name), source)
+		}
+		if table == networkTable {
+			if err := m.recordTransfer(name.key, value, imported[name]); err != nil {
+				return err
+			}
 		}
 	}
 	if kept == nil {
@@ -105,10 +117,28 @@ func (m *Merge) keepEntries(table hashTable, id BucketID, bucket []byte) (err er
 	if err := errors.Join(table.appendEntries(entries, kept), m.startBuilder()); err != nil {
 		return err
 	}
+	for _, nic := range entries.GetNics() {
+		if network := m.transferredNetworks[nic.GetNetworkId()]; network != nil {
+			m.ContestedNetworks = append(m.ContestedNetworks, network)
+			delete(m.transferredNetworks, nic.GetNetworkId())
+		}
+	}
 	m.KeptCounts.SwitchCount += int64(len(entries.GetSwitches()))
 	m.KeptCounts.NetworkCount += int64(len(entries.GetNetworks()))
 	m.KeptCounts.NICCount += int64(len(entries.GetNics()))
 	return m.builder.addCheckedEntries(entries)
+}
+
+// recordTransfer compares the stored and the imported value of the network with networkID.
+func (m *Merge) recordTransfer(networkID string, stored, imported []byte) error {
+	entries := &pb.InventoryEntries{}
+	if err := networkTable.appendEntries(entries, appendRecord(appendRecord(nil, networkID, stored), networkID, imported)); err != nil {
+		return err
+	}
+	if networks := entries.GetNetworks(); networks[0].GetTenant() != networks[1].GetTenant() {
+		m.transferredNetworks[networkID] = networks[0]
+	}
+	return nil
 }
 
 func (t hashTable) describeEntry(name entryKey) string {
@@ -160,6 +190,9 @@ func (m *Merge) ReplayUpdates(ctx context.Context, merged, earlier, later *View,
 				table.appendEntries(put, m.listKeptChanges(table, laterBucket, earlierBucket, imported))); err != nil {
 				return Change{}, err
 			}
+			if table == networkTable && m.hasNewCollision(earlierBucket, laterBucket, imported) {
+				return Change{}, ErrMergeOutdated
+			}
 		}
 	}
 	e := merged.newEditor(now)
@@ -167,6 +200,17 @@ func (m *Merge) ReplayUpdates(ctx context.Context, merged, earlier, later *View,
 	change, err := e.editEntries(ctx, put, remove)
 	merged.ApplyChange(change)
 	return change, err
+}
+
+// hasNewCollision reports whether another source has added or changed a network that m imports.
+func (m *Merge) hasNewCollision(earlierBucket, laterBucket []byte, imported map[entryKey][]byte) bool {
+	earlier := indexRecords(networkTable, earlierBucket)
+	for name, value := range indexRecords(networkTable, laterBucket) {
+		if imported[name] != nil && !m.isReplaced[getStringField(value, sourceField)] && !bytes.Equal(value, earlier[name]) {
+			return true
+		}
+	}
+	return false
 }
 
 // listKeptChanges returns the records of bucket that m keeps, and that other lacks or has with another value.

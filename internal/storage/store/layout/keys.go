@@ -89,7 +89,7 @@ const (
 	HeartbeatPrefix = DataPrefix + "active-controller/"
 	// pb.StoredInventory.
 	InventoryKey = DataPrefix + "inventory"
-	// A random ID. An import that updates keep from committing asks with it for a pause. No backup has it.
+	// A random ID and a duration, 8 bytes each. An import that updates keep from committing asks with it for a pause. No backup has it.
 	UpdatePauseKey = DataPrefix + "update-pause"
 	// + generation: generationStaging, generationComplete or generationAbandoned.
 	GenerationPrefix = DataPrefix + "generation/"

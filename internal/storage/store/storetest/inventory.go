@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/curiocloud/hoptrace/internal/storage/inventory/table"
 	"github.com/curiocloud/hoptrace/internal/storage/store"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -19,4 +20,19 @@ func GetNIC(ctx context.Context, s *store.Store, vm, name string) (*pb.NIC, erro
 		return nil, fmt.Errorf("nic %q of vm %q: %w", name, vm, store.ErrNotFound)
 	}
 	return nic, err
+}
+
+// ImportInventory replaces the entries of s that have no source by buckets.
+func ImportInventory(ctx context.Context, s *store.Store, buckets *table.Buckets, counts table.Counts) error {
+	base, err := s.ReadInventory(ctx)
+	if err != nil {
+		return err
+	}
+	defer base.PinRevision()()
+	merge, err := base.MergeImport(ctx, buckets, counts, map[string]bool{"": true})
+	if err != nil {
+		return err
+	}
+	defer merge.Close()
+	return s.ImportMerge(ctx, base, merge)
 }
