@@ -58,7 +58,9 @@ func buildKeyTable() map[string]field {
 var (
 	keyPattern = regexp.MustCompile(`(?:(?:src|source|dst|dest|destination) (?:host|net|port|ip|address)\b|-[sdp]\b|[a-z][a-z0-9_.-]*)`)
 	// valuePattern matches what follows a key: the operator and the value.
-	valuePattern    = regexp.MustCompile(`^["']?( *(?:==|!=|[<>]=?|:) *| *= +\b|=| +(?:eq|ne|in) +| +)["']?((?:\d+,)+\d+\b|[^\s,;&|()"'{}]*)`)
+	valuePattern = regexp.MustCompile(`^["']?( *(?:==|!=|[<>]=?|:) *| *= +\b|=| +(?:eq|ne|in) +| +)["']?((?:\d+,)+\d+\b|[^\s,;&|()"'{}]*)`)
+	// listPattern matches the first two values after a key: in brackets, or separated by a comma.
+	listPattern     = regexp.MustCompile(`^["']? *(?:[!=]?=|:|eq |in )? *(?:[{\[(] *["']?([\w.:/]+)["']?[ ,]+["']?([\w.:/]+)|["']?([\w.:/]+)["']? *, *["']?([\w.:/]+))`)
 	keyPunctuation  = strings.NewReplacer("_", "", ".", "", "-", "", " ", "")
 	optionFields    = map[string]field{"-s": sourceField, "-d": destinationField, "-p": protocolField}
 	negationPattern = regexp.MustCompile(`(?:!|\bnot )[ (-]*$`)
@@ -81,6 +83,11 @@ func findKeyedTuples(line string) (tuples []tuple, unread string, err error) {
 		}
 		if target == noField {
 			continue
+		}
+		if target == sourceField || target == destinationField {
+			if members := listPattern.FindStringSubmatch(line[span[1]:]); members != nil && isEndpoint(members[1]+members[3]) && isEndpoint(members[2]+members[4]) {
+				return nil, "", refuse("%s has a list of addresses, expected one address or prefix: keep only the one to trace", key)
+			}
 		}
 		match := valuePattern.FindStringSubmatch(line[span[1]:])
 		if match == nil {

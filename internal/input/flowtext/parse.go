@@ -159,7 +159,7 @@ var (
 // normalize returns text in lower case, with ASCII arrows, plain spaces and no invisible characters.
 func normalize(text string) string {
 	text = spellings.Replace(colorSequence.ReplaceAllString(text, ""))
-	text = strings.TrimSpace(strings.Map(func(character rune) rune {
+	text = strings.TrimSpace(removeFrame(strings.Map(func(character rune) rune {
 		switch {
 		case character == '\n':
 			return character
@@ -169,7 +169,7 @@ func normalize(text string) string {
 			return -1
 		}
 		return unicode.ToLower(character)
-	}, text))
+	}, text)))
 	if strings.HasPrefix(text, ">") {
 		return quotePrefix.ReplaceAllString(text, "")
 	}
@@ -243,6 +243,9 @@ func parseTuple(line string) (Result, error) {
 			return Result{}, refuse("the text gives the protocols %s and %s: keep only the flow to trace", keyed[0].protocol, keyed[index].protocol)
 		}
 		for index := range tuples {
+			if err := tuples[index].checkKeyedAddresses(keyed); err != nil {
+				return Result{}, err
+			}
 			tuples[index].fillFrom(keyed[0])
 		}
 	}
@@ -268,7 +271,7 @@ func parseTuple(line string) (Result, error) {
 }
 
 func describeMissingAddress(keyed []tuple, tokens []string) error {
-	addresses := slices.DeleteFunc(slices.Clone(tokens), func(token string) bool { return !isEndpoint(token) })
+	addresses := slices.Compact(slices.DeleteFunc(slices.Clone(tokens), func(token string) bool { return !isEndpoint(token) }))
 	switch {
 	case slices.Contains(tokens, "<->"):
 		return errors.New(`"<->" does not say which end is the source: use "->", as in ` + example)

@@ -25,7 +25,7 @@ func parseProtocol(text string) (flow.Protocol, error) {
 var (
 	wordPattern = regexp.MustCompile(`[a-z0-9_.-]+`)
 	// protocolKey matches a field that exists in one protocol only, such as tcp.srcport or udp_dst.
-	protocolKey = regexp.MustCompile(`^(tcp|udp|sctp|icmp|icmpv6)[._](?:src|dst|flags|type|code)`)
+	protocolKey = regexp.MustCompile(`^(tcp|udp|sctp|icmp|icmpv?[46])[._](?:src|dst|flags|type|code)`)
 	// tcpSignature matches tcpdump's TCP flags and the socket states that only TCP has.
 	tcpSignature = regexp.MustCompile(`: +flags +\[(?:[sfpruew.]+|none)\]|\b(?:syn[-_](?:sent|recv)|(?:time|close)[-_]wait|fin[-_]wait|last[-_]ack)`)
 	// udpSignature matches tcpdump's decoding of DNS and NTP, which over TCP would follow the flags.

@@ -36,6 +36,19 @@ func (t *tuple) fillFrom(other tuple) {
 	t.protocol = cmp.Or(t.protocol, other.protocol)
 }
 
+// checkKeyedAddresses returns an error if t, which is read from the order of its addresses, contradicts one that has a key.
+func (t *tuple) checkKeyedAddresses(keyed []tuple) error {
+	for _, stated := range keyed {
+		for _, pair := range [][2]string{{stated.source, t.source}, {stated.destination, t.destination}} {
+			statedAddress, _ := splitEndpoint(pair[0])
+			if address, _ := splitEndpoint(pair[1]); statedAddress != "" && statedAddress != address {
+				return fmt.Errorf("the text gives both %q and %q for one end of the flow: write it as %s", statedAddress, address, example)
+			}
+		}
+	}
+	return nil
+}
+
 // resolve validates t. protocols is used if t has no protocol of its own.
 func (t *tuple) resolve(protocols lineProtocols) (Result, error) {
 	protocol, err := t.resolveProtocol(protocols)
@@ -189,7 +202,11 @@ func splitEndpoint(text string) (address, port string) {
 	if isAddress(text) {
 		return text, ""
 	}
-	for _, separator := range []string{"#", ":", "."} {
+	separators := []string{"#", ":", "."}
+	if strings.LastIndex(text, ".") > strings.LastIndex(text, ":") { // An IPv6 address stays valid without its last group.
+		separators = []string{"#", ".", ":"}
+	}
+	for _, separator := range separators {
 		if index := strings.LastIndex(text, separator); index >= 0 && isAddress(text[:index]) {
 			return text[:index], text[index+1:]
 		}

@@ -54,7 +54,11 @@ func parseWithAnyProtocol(lines []string) (Result, error) {
 		isAny, result.Notices = true, append(result.Notices, anyProtocolNotice)
 	}
 	if isAny && result.Selector.Protocol == flow.SCTP {
+		placeholderText := result.Selector.String()
 		result.Selector.Protocol, result.Selector.IsAnyProtocol = 0, true
+		for index, notice := range result.Notices {
+			result.Notices[index] = strings.ReplaceAll(notice, placeholderText, result.Selector.String())
+		}
 	}
 	return result, err
 }

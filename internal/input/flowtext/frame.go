@@ -1,0 +1,38 @@
+package flowtext
+
+import (
+	"slices"
+	"strings"
+)
+
+// isBoxDrawing reports whether character draws the frame of a terminal's pane or of a table.
+func isBoxDrawing(character rune) bool { return character >= '\u2500' && character <= '\u259f' }
+
+// removeFrame removes what stands between the two halves of a wrapped token without being part of the text: the borders of a frame
+// with their padding, and the indentation that all lines share. text has no other white space than spaces and line breaks.
+func removeFrame(text string) string {
+	lines := slices.DeleteFunc(strings.Split(text, "\n"), func(line string) bool {
+		return !strings.ContainsFunc(line, func(character rune) bool { return !isBoxDrawing(character) && !strings.ContainsRune(" +-=", character) }) &&
+			(strings.ContainsFunc(line, isBoxDrawing) || strings.Count(line, "+") >= 2 || strings.TrimSpace(line) == "")
+	})
+	if len(lines) == 0 {
+		return ""
+	}
+	hasBars := !slices.ContainsFunc(lines, func(line string) bool { return !strings.HasPrefix(strings.TrimLeft(line, " "), "|") })
+	isBorder := func(character rune) bool { return isBoxDrawing(character) || hasBars && character == '|' }
+	for index, line := range lines {
+		if trimmed := strings.TrimLeft(line, " "); strings.IndexFunc(trimmed, isBorder) == 0 {
+			line = strings.TrimLeftFunc(trimmed, isBorder)
+		}
+		if trimmed := strings.TrimRight(line, " "); strings.TrimRightFunc(trimmed, isBorder) != trimmed {
+			line = strings.TrimRight(strings.TrimRightFunc(trimmed, isBorder), " ")
+		}
+		lines[index] = line
+	}
+	for !slices.ContainsFunc(lines, func(line string) bool { return !strings.HasPrefix(line, " ") }) {
+		for index := range lines {
+			lines[index] = lines[index][1:]
+		}
+	}
+	return strings.Join(lines, "\n")
+}
