@@ -13,7 +13,6 @@ import (
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/storage/inventory"
-	"github.com/curiocloud/hoptrace/internal/storage/inventory/table"
 	"github.com/curiocloud/hoptrace/internal/storage/store"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -104,6 +103,7 @@ func (l Limits) resolveRequest(ctx context.Context, view *store.Inventory, reque
 	for _, origin := range r.plan.Origins {
 		origin.IsLookedUp = request.GetProbe() && origin.GetPort() != agent.ExternalPortName && (inbound || slices.Contains(request.GetDefaultedFields(), "vm"))
 	}
+	network = r.network // It may have got the routers and gateways of the source's network.
 	r.plan.NetworkId = network.GetId()
 	if exitIDs := slices.Compact(slices.Concat(network.GetRouterIds(), network.GetGatewayIds())); len(exitIDs) == 1 {
 		r.plan.SoleGatewayId = exitIDs[0]
@@ -156,26 +156,16 @@ func (r *resolver) resolveOutbound(ctx context.Context, selector flow.Selector) 
 	if !selector.Destination.IsSingleIP() {
 		return nil
 	}
-	for _, networkID := range []string{r.network.GetId(), table.PublicNetwork} {
-		destinations, err := r.view.FindNICs(ctx, networkID, selector.Destination.Addr())
-		if err != nil || len(destinations) > 0 {
-			r.addDestinationHints(destinations)
-			return err
-		}
-	}
-	return nil
+	return r.resolveDestination(ctx, selector.Destination.Addr())
 }
 
 func (r *resolver) resolveInbound(ctx context.Context, selector flow.Selector) error {
-	var sources []*pb.NIC
-	if selector.Source.IsSingleIP() {
-		var err error
-		if sources, err = r.view.FindNICs(ctx, r.network.GetId(), selector.Source.Addr()); err != nil {
-			return err
-		}
-	}
 	// A destination prefix is narrowed to the NIC's addresses, so that no traffic to another VM is marked.
 	destinations := filterAddresses(listAddresses(r.nic), selector.Destination)
+	sources, err := r.findSources(ctx, selector.Source, destinations)
+	if err != nil {
+		return err
+	}
 	for _, source := range sources {
 		for _, selector.Destination = range destinations {
 			r.addNICOrigin(source, selector)
@@ -201,45 +191,6 @@ func (r *resolver) resolveInbound(ctx context.Context, selector flow.Selector) e
 	}
 	r.addDestinationHints(receivers)
 	return nil
-}
-
-func (r *resolver) addGatewayOrigins(ctx context.Context, selector flow.Selector) error {
-	// Packets from outside carry a public address, if the NIC has one.
-	destinations := filterAddresses(r.nic.GetPublicAddresses(), selector.Destination)
-	if len(destinations) == 0 {
-		destinations = filterAddresses(r.nic.GetPublicAddresses(), getFamily(selector.Destination))
-	}
-	if len(destinations) == 0 {
-		destinations = filterAddresses(r.nic.GetAddresses(), selector.Destination)
-	}
-	for _, destination := range destinations {
-		if err := r.validateExternalAddress(ctx, destination.Addr()); err != nil {
-			return err
-		}
-	}
-	gatewayIDs := r.network.GetGatewayIds()
-	for index, gatewayID := range gatewayIDs {
-		if slices.Contains(gatewayIDs[:index], gatewayID) {
-			continue
-		}
-		for _, selector.Destination = range destinations {
-			r.addOrigin(gatewayID, agent.ExternalPortName, selector)
-		}
-	}
-	return nil
-}
-
-// validateExternalAddress refuses an address whose packets at the gateways may be another network's. A packet from outside
-// has no network yet, so its destination address alone must identify the traced one.
-func (r *resolver) validateExternalAddress(ctx context.Context, address netip.Addr) error {
-	isPublic := slices.Contains(r.nic.GetPublicAddresses(), address.String())
-	isShared, err := r.view.IsAddressSharedAtGateways(ctx, r.network, address, isPublic)
-	if err != nil || !isShared {
-		return err
-	}
-	return newInvalidArgument("packets from outside to %s cannot be attributed to network %q, because its gateways serve other networks; "+
-		"expected a source_address of one of its NICs, or an entry in public_addresses of nic %q that only its tenant has",
-		address, r.network.GetId(), inventory.FormatPortName(r.nic))
 }
 
 func (r *resolver) addNICOrigin(nic *pb.NIC, selector flow.Selector) {

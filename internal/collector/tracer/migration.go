@@ -30,7 +30,7 @@ type nicFollower struct {
 func (t *Tracer) HandleNICLocation(now time.Duration, port, switchID string) {
 	t.setTime(now)
 	for _, planned := range t.plan.GetOrigins() {
-		if planned.GetPort() != cmp.Or(port, t.origins[0].GetPort()) {
+		if cmp.Or(planned.GetFollowedPort(), planned.GetPort()) != cmp.Or(port, t.origins[0].GetPort()) {
 			continue
 		}
 		moved := proto.CloneOf(planned)
@@ -79,7 +79,7 @@ func (t *originTable) hasOpenSuccessor(o *origin) bool {
 // isSuccessorOf reports whether o was added after earlier, for its port on another switch.
 func (o *origin) isSuccessorOf(earlier *origin) bool {
 	return o.index > earlier.index && o.session != earlier.session && o.GetDirection() == earlier.GetDirection() && o.GetPort() == earlier.GetPort() &&
-		o.GetPort() != agent.ExternalPortName
+		(o.GetPort() != agent.ExternalPortName || o.GetFollowedPort() != "" && earlier.GetFollowedPort() != "")
 }
 
 // isSuperseded reports whether the sampler of o, which may be evacuated, is to stop. The inventory can be ahead of the VM,
@@ -113,11 +113,16 @@ func (t *traceProgress) isAwaitingNIC(o *origin) bool {
 		(o.closeState == pb.SamplerState_sampler_port_removed || o.sampler.GetState() == pb.SamplerState_sampler_port_not_found)
 }
 
+// followsNIC reports whether o is a forward origin at a NIC, or at the external port of the switch of a NIC that is its own gateway.
+func (t *traceProgress) followsNIC(o *origin) bool {
+	return !o.isReply() && (t.plan.GetOriginVm() != "" || o.GetFollowedPort() != "")
+}
+
 func (f *nicFollower) lookForNIC() {
 	isLooking := f.isLookingForNIC()
 	for _, o := range f.origins {
 		switch {
-		case f.plan.GetOriginVm() == "" || o.isReply():
+		case !f.followsNIC(o):
 		case f.mayBeEvacuated(o):
 			o.isStopping, isLooking = f.isSuperseded(o), true
 		case o.isOpen():
@@ -163,8 +168,8 @@ func (f *nicFollower) isKnownBusy(o *origin, endTime time.Duration) bool {
 
 // isLookingForNIC reports whether the latest origin of a selector at a planned NIC awaits that NIC.
 func (t *traceProgress) isLookingForNIC() bool {
-	return t.plan.GetOriginVm() != "" && t.hasOrigin(func(o *origin) bool {
-		if o.isReply() || !t.isAwaitingNIC(o) {
+	return t.hasOrigin(func(o *origin) bool {
+		if !t.followsNIC(o) || !t.isAwaitingNIC(o) {
 			return false
 		}
 		latest, _ := t.findLatestOrigin(o.Origin)

@@ -1,12 +1,14 @@
 package commitservice
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/storage/store"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -53,30 +55,38 @@ func (c *session) startNICLookup(tag mark.Tag) {
 		if err != nil {
 			return nil, err
 		}
-		origins := slices.CompactFunc(slices.Clone(plan.GetOrigins()), func(left, right *pb.Origin) bool { return left.GetPort() == right.GetPort() })
-		if last := s.getLocatedNICs(tag); last != nil && !slices.ContainsFunc(origins, func(origin *pb.Origin) bool {
-			return current.MayHaveChangedPort(origin.GetPort(), last.version)
-		}) {
+		ports := listOriginNICPorts(plan)
+		if last := s.getLocatedNICs(tag); last != nil && !slices.ContainsFunc(ports, func(port string) bool { return current.MayHaveChangedPort(port, last.version) }) {
 			return last.answer, nil
 		}
 		defer current.BorrowBuffers()()
 		current.RestrictToTenants([]string{tenant})
 		located := &locatedNICs{current.Version(), &pb.ControllerMessage{}}
-		for _, origin := range origins {
-			nic, err := current.FindPortNIC(ctx, origin.GetPort())
+		for _, port := range ports {
+			nic, err := current.FindPortNIC(ctx, port)
 			if err != nil {
 				return nil, err
 			}
 			if nic != nil {
-				located.answer.NicLocations = append(located.answer.NicLocations, &pb.NICLocation{Tag: uint64(tag), SwitchId: nic.GetSwitchId(), Port: origin.GetPort()})
+				located.answer.NicLocations = append(located.answer.NicLocations, &pb.NICLocation{Tag: uint64(tag), SwitchId: nic.GetSwitchId(), Port: port})
 			}
 		}
 		// A NIC that its network hides can appear without a change of its VM.
-		if len(located.answer.GetNicLocations()) == len(origins) {
+		if len(located.answer.GetNicLocations()) == len(ports) {
 			s.setLocatedNICs(tag, located)
 		}
 		return located.answer, nil
 	})
+}
+
+// listOriginNICPorts returns the ports of the NICs at which the origins of plan are, or with which they move.
+func listOriginNICPorts(plan *pb.TracePlan) (ports []string) {
+	for _, origin := range plan.GetOrigins() {
+		if port := cmp.Or(origin.GetFollowedPort(), origin.GetPort()); port != agent.ExternalPortName && !slices.Contains(ports, port) {
+			ports = append(ports, port)
+		}
+	}
+	return ports
 }
 
 func (s *Service) getLocatedNICs(tag mark.Tag) *locatedNICs {
@@ -104,12 +114,17 @@ func (c *session) startOwnerLookup(lookup *pb.OwnerLookup) {
 			return nil, err
 		}
 		defer view.BorrowBuffers()()
-		for _, entry := range lookup.GetEntries() {
-			address, err := netip.ParseAddr(entry.GetAddress())
-			if err != nil {
+		addresses := make([]netip.Addr, len(lookup.GetEntries()))
+		for index, entry := range lookup.GetEntries() {
+			if addresses[index], err = netip.ParseAddr(entry.GetAddress()); err != nil {
 				return nil, err
 			}
-			if entry.Owner, err = view.FindAddressOwner(ctx, plan.GetNetworkId(), entry.GetPort(), address); err != nil {
+		}
+		if err := view.LoadAddresses(ctx, plan.GetNetworkId(), addresses); err != nil {
+			return nil, err
+		}
+		for index, entry := range lookup.GetEntries() {
+			if entry.Owner, err = view.FindAddressOwner(ctx, plan.GetNetworkId(), entry.GetPort(), addresses[index], entry.GetIsTranslated()); err != nil {
 				return nil, err
 			}
 		}

@@ -16,6 +16,7 @@ type switchPort struct{ switchID, port string }
 // findCopies sets isCopy on the outcomes of each hop that copied a packet to several ports or switches, and relates the
 // records of such a packet to its destination. It follows findOtherPorts.
 func (s *summarizer) findCopies() {
+	s.findUnlistedSwitches()
 	var firstMarks map[switchPort]*record
 	floods := floodFinder{summarizer: s}
 	s.checkShapes(func(packetID int, grant *pb.Grant) bool {
@@ -31,7 +32,7 @@ func (s *summarizer) findCopies() {
 		}
 		for index := range records {
 			records[index].hasCopies = true
-			s.relateToDestination(&records[index], destination, firstMarks)
+			s.relateToDestination(records, &records[index], destination, firstMarks)
 		}
 		return false
 	})
@@ -172,8 +173,8 @@ func (s *summarizer) listFirstMarks() map[switchPort]*record {
 	return firstMarks
 }
 
-// relateToDestination sets isAtDestinationSwitch and isAtDestinationPort of held.
-func (s *summarizer) relateToDestination(held *record, destination *pb.Destination, firstMarks map[switchPort]*record) {
+// relateToDestination sets isAtDestinationSwitch and isAtDestinationPort of held, one of records.
+func (s *summarizer) relateToDestination(records []record, held *record, destination *pb.Destination, firstMarks map[switchPort]*record) {
 	event, switchID := s.log.events[held.eventIndex], s.getLoggingSwitchID(held)
 	if event.GetKind() == pb.EventKind_leave && proof.IsTunnel(event.GetLink()) {
 		held.isAtDestinationSwitch = slices.Contains(destination.GetSwitchIds(), event.GetPeer())
@@ -184,7 +185,7 @@ func (s *summarizer) relateToDestination(held *record, destination *pb.Destinati
 		return
 	}
 	if held.isAtDestinationPort = slices.Contains(destination.GetPorts(), event.GetPeer()); !held.isAtDestinationPort {
-		owner, _ := s.log.Owners.findOwner(portAddress{event.GetPeer(), s.log.tuples[held.flowIndex].Destination}, false)
+		owner, _ := s.log.Owners.findOwner(s.newOwnerQuestion(records, held), false)
 		held.isAtDestinationPort = owner == pb.AddressOwner_owned_by_port
 	}
 	// A VM that has sent a packet at this port runs here, whatever the inventory says.

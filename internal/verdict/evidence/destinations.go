@@ -27,18 +27,13 @@ func (s *summarizer) findOtherPorts() {
 		if !slices.Contains(isUnlisted, true) {
 			continue
 		}
-		addresses := map[netip.Addr]bool{}
-		for _, text := range destination.GetAddresses() {
-			if address, err := netip.ParseAddr(text); err == nil {
-				addresses[address] = true
-			}
-		}
+		expected := newExpectedExit(direction, destination)
 		senders := s.listSenders()
 		s.checkShapes(func(packetID int, grant *pb.Grant) bool {
 			isRegular := true
 			for index := range s.packets[packetID] {
 				if held := &s.packets[packetID][index]; isUnlisted[held.eventIndex] && s.getOrigin(grant).GetDirection() == direction {
-					s.checkUnlistedPort(s.packets[packetID], held, addresses, senders)
+					s.checkUnlistedPort(s.packets[packetID], held, expected, senders)
 					isRegular = isRegular && !held.isAtOtherPort
 				}
 			}
@@ -67,45 +62,92 @@ func (s *summarizer) listSenders() map[portAddress]bool {
 	return senders
 }
 
-// checkUnlistedPort decides about held, one of records at a port that is not listed for the NICs with addresses.
-func (s *summarizer) checkUnlistedPort(records []record, held *record, addresses map[netip.Addr]bool, senders map[portAddress]bool) {
-	event, address := s.log.events[held.eventIndex], s.log.tuples[held.flowIndex].Destination
-	isExternal, isLeave := event.GetLink() == pb.Link_external_port || event.GetPeer() == agent.ExternalPortName, event.GetKind() == pb.EventKind_leave
-	switch {
-	case addresses[address]:
-		// A switch that has no name "<vm>/<nic>" for a port reports its interface, which may be that of any NIC.
-		held.isAtOtherPort, held.mayBeDestination = true, isLeave && !isExternal && !strings.Contains(event.GetPeer(), "/")
-	case address.IsMulticast() || address == netip.AddrFrom4([4]byte{255, 255, 255, 255}):
-		// Any copy is a delivery.
-		held.isAtOtherPort, held.mayBeDestination = false, false
-	default:
-		held.isAtOtherPort = !s.isAtDestination(records, held, senders, isExternal)
-		held.mayBeDestination = held.isAtOtherPort && isLeave
+// expectedExit is what the plan says about the end of one direction.
+type expectedExit struct {
+	direction pb.Direction
+	// endsAtNIC is set if the packets belong at a listed NIC, whatever their address has become. isRouted is as in pb.Destination.
+	endsAtNIC, isRouted        bool
+	addresses, publicAddresses map[netip.Addr]bool
+}
+
+// newExpectedExit takes a destination that may be nil.
+func newExpectedExit(direction pb.Direction, destination *pb.Destination) *expectedExit {
+	parseAddresses := func(texts []string) map[netip.Addr]bool {
+		addresses := map[netip.Addr]bool{}
+		for _, text := range texts {
+			if address, err := netip.ParseAddr(text); err == nil {
+				addresses[address] = true
+			}
+		}
+		return addresses
+	}
+	return &expectedExit{
+		direction: direction, endsAtNIC: destination != nil && !destination.GetIsRouted(), isRouted: destination.GetIsRouted(),
+		addresses: parseAddresses(destination.GetAddresses()), publicAddresses: parseAddresses(destination.GetPublicAddresses()),
 	}
 }
 
-// isAtDestination reports whether held, one of records, decides the fate of a packet for an address that the plan lacks.
-// A flood to one port has the records of a delivery, so only a reply or the inventory proves one.
-func (s *summarizer) isAtDestination(records []record, held *record, senders map[portAddress]bool, isExternal bool) bool {
-	event := s.log.events[held.eventIndex]
-	key, isLeave := portAddress{event.GetPeer(), s.log.tuples[held.flowIndex].Destination}, event.GetKind() == pb.EventKind_leave
-	isDivergent := s.hasDivergentCopy(records, held) || (isExternal && isLeave && (s.isFloodedBesideDownNIC(records) || s.isFloodedWithoutNextHop(records)))
-	mayLeaveCloud := isExternal && (!key.address.IsPrivate() || !s.hasDeliveryAtAnotherPort(records, event))
-	if !isDivergent && (senders[key] || (mayLeaveCloud && s.isKnownOutside(key.address))) {
-		return true
+// checkUnlistedPort decides about held, one of records at a port that the plan does not list for their destination.
+func (s *summarizer) checkUnlistedPort(records []record, held *record, expected *expectedExit, senders map[portAddress]bool) {
+	event, address := s.log.events[held.eventIndex], s.log.tuples[held.flowIndex].Destination
+	isExternal, isLeave := event.GetLink() == pb.Link_external_port || event.GetPeer() == agent.ExternalPortName, event.GetKind() == pb.EventKind_leave
+	switch {
+	case address.IsMulticast() || address == netip.AddrFrom4([4]byte{255, 255, 255, 255}):
+		// Any copy is a delivery.
+		held.isAtOtherPort, held.mayBeDestination = false, false
+	case expected.endsAtNIC && (expected.addresses[address] || isExternal && isLeave):
+		// A switch that has no name "<vm>/<nic>" for a port reports its interface, which may be that of any NIC.
+		held.isAtOtherPort, held.mayBeDestination = true, isLeave && !isExternal && !strings.Contains(event.GetPeer(), "/")
+		held.mayReenter = isExternal && isLeave && expected.publicAddresses[address] && !s.isTurnedBack(records, held)
+	default:
+		isAtDestination, owner := s.isAtDestination(records, held, expected, senders, isExternal)
+		held.isAtOtherPort, held.mayBeDestination = !isAtDestination, !isAtDestination && isLeave
+		held.mayReenter = held.mayBeDestination && isExternal && owner == pb.AddressOwner_owned_as_public_address
 	}
-	switch owner, isKnown := s.log.Owners.findOwner(key, !isDivergent); {
+}
+
+// isTurnedBack reports whether the packet of records entered at an external port with the destination address that it has at held.
+func (s *summarizer) isTurnedBack(records []record, held *record) bool {
+	first := s.log.events[records[0].eventIndex]
+	return first.GetKind() == pb.EventKind_arrive && first.GetLink() == pb.Link_external_port && !s.newOwnerQuestion(records, held).isTranslated
+}
+
+// newOwnerQuestion returns the question about the port of held, one of records.
+func (s *summarizer) newOwnerQuestion(records []record, held *record) ownerQuestion {
+	address := s.log.tuples[held.flowIndex].Destination
+	return ownerQuestion{portAddress{s.log.events[held.eventIndex].GetPeer(), address}, s.log.tuples[records[0].flowIndex].Destination != address}
+}
+
+// isAtDestination reports whether held, one of records, decides the fate of a packet for an address that the plan lacks, and
+// returns the inventory's answer if it was needed. A flood to one port has the records of a delivery, so only the inventory proves
+// one, or a reply for an address that no NIC of the packet's network has.
+func (s *summarizer) isAtDestination(records []record, held *record, expected *expectedExit, senders map[portAddress]bool, isExternal bool) (bool, pb.AddressOwner) {
+	event, question := s.log.events[held.eventIndex], s.newOwnerQuestion(records, held)
+	isLeave, hasReplied := event.GetKind() == pb.EventKind_leave, senders[question.portAddress]
+	isDivergent := s.hasDivergentCopy(records, held) || (isExternal && isLeave && (s.isFloodedBesideDownNIC(records) || s.isFloodedWithoutNextHop(records)))
+	mayLeaveCloud := isExternal && (!question.address.IsPrivate() || !s.hasDeliveryAtAnotherPort(records, event))
+	// The inventory knows no network for a translated address, nor a NIC for an unnamed port. A reply ends where its request was marked.
+	isProvenByReply := hasReplied && (expected.direction == pb.Direction_reply || !isLeave ||
+		!isExternal && (question.isTranslated || !strings.Contains(question.port, "/")))
+	isOutside := (hasReplied && isExternal || mayLeaveCloud) && s.isKnownOutside(question.address) && !(isLeave && expected.isRouted)
+	if !isDivergent && (isProvenByReply || isOutside) {
+		return true, pb.AddressOwner_address_owner_unspecified
+	}
+	owner, isKnown := s.log.Owners.findOwner(question, !isDivergent)
+	switch {
 	case owner == pb.AddressOwner_owned_by_port:
-		return true
+		return true, owner
 	case isDivergent || owner == pb.AddressOwner_owned_by_other_nic:
-		return false
+		return false, owner
 	case !isLeave:
-		return true
+		return true, owner
+	case owner == pb.AddressOwner_owned_as_public_address && isExternal:
+		return false, owner
 	case isKnown:
-		return mayLeaveCloud
+		return hasReplied || mayLeaveCloud && owner == pb.AddressOwner_owned_by_no_nic, owner
 	}
 	s.evidence.HasUnverifiedPorts = !s.log.Owners.IsProvisional
-	return s.log.Owners.IsProvisional
+	return s.log.Owners.IsProvisional, owner
 }
 
 // isKnownOutside reports whether the request names address, so that the plan would list a NIC that has it.
@@ -113,6 +155,24 @@ func (s *summarizer) isKnownOutside(address netip.Addr) bool {
 	selector, err := flow.SelectorFromProto(s.evidence.Origins[0].GetSelector())
 	single := netip.PrefixFrom(address, address.BitLen())
 	return err == nil && (selector.Source == single || selector.Destination == single)
+}
+
+// findUnlistedSwitches sets the evidence's unlisted_switch_ids.
+func (s *summarizer) findUnlistedSwitches() {
+	s.evidence.UnlistedSwitchIds = nil
+	s.checkShapes(func(packetID int, grant *pb.Grant) bool {
+		last, destination := &s.packets[packetID][len(s.packets[packetID])-1], s.getDestination(s.getOrigin(grant).GetDirection())
+		event, switchID := s.log.events[last.eventIndex], s.getLoggingSwitchID(last)
+		if event.GetKind() == pb.EventKind_leave {
+			switchID = event.GetPeer()
+		}
+		isListed := func(origin *pb.Origin) bool { return origin.GetSwitchId() == switchID }
+		if len(destination.GetSwitchIds()) > 0 && !s.log.traits[last.eventIndex].isDelivery && !slices.Contains(destination.GetSwitchIds(), switchID) &&
+			!slices.Contains(s.log.ListedSwitchIDs, switchID) && !slices.ContainsFunc(s.evidence.GetOrigins(), isListed) && !slices.Contains(s.evidence.GetUnlistedSwitchIds(), switchID) {
+			s.evidence.UnlistedSwitchIds = append(s.evidence.UnlistedSwitchIds, switchID)
+		}
+		return true
+	})
 }
 
 // hasDeliveryAtAnotherPort reports whether one of records delivers the bytes of own at another port, as a flood does.

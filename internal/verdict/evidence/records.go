@@ -62,7 +62,7 @@ type record struct {
 
 // stepFlags are as in pb.Step.
 type stepFlags struct {
-	isAtOtherPort, mayBeDestination, isCopy, isAtDestinationSwitch, isAtDestinationPort bool
+	isAtOtherPort, mayBeDestination, isCopy, isAtDestinationSwitch, isAtDestinationPort, mayReenter bool
 }
 
 // packetTable has the records of each packet, ordered by hop index and kind, and the other memory that summaries reuse.

@@ -152,7 +152,7 @@ func (s *summarizer) buildSteps(packetIDs []int, reusable []*pb.Step) []*pb.Step
 		step.EpochIndex, step.EventIndex, step.FlowIndex = uint32(example.epochIndex), uint32(example.eventIndex), uint32(example.flowIndex)
 		step.FirstTime, step.TimeSpan, step.MinSize, step.MaxSize = firstTime, lastTime-firstTime, uint32(minSize), uint32(maxSize)
 		step.FlowsDiffer, step.CorruptFlowHash, step.MarkCheck = flowsDiffer, s.getCorruptHash(example), pb.MarkCheck(example.markCheck)
-		step.IsAtOtherPort, step.MayBeDestination = example.isAtOtherPort, example.mayBeDestination
+		step.IsAtOtherPort, step.MayBeDestination, step.MayReenter = example.isAtOtherPort, example.mayBeDestination, example.mayReenter
 		step.IsCopy, step.IsAtDestinationSwitch, step.IsAtDestinationPort = example.isCopy, example.isAtDestinationSwitch, example.isAtDestinationPort
 		if reusable == nil && previousIndex != index {
 			s.setDelays(step, &first[previousIndex], &example, differenceSum/int64(len(packetIDs)), maxDifference)

@@ -131,7 +131,7 @@ func (s *Set) GetSampling(originIndex int) Sampling {
 	}
 	sampling.LacksFinalWatermark = sampling.LacksFinalWatermark || (sampling.MatchedCount > 0 && !hasFinalWatermark)
 	sampling.Final, sampling.PacketRate = cmp.Or(completed, sampling.Final), float64(timedCount)/float64(max(1, timedDuration))
-	sampling.IsSuperseded = s.Applies(Migrations) && origin.GetDirection() == pb.Direction_forward && origin.GetPort() != agent.ExternalPortName &&
+	sampling.IsSuperseded = s.Applies(Migrations) && origin.GetDirection() == pb.Direction_forward && (origin.GetPort() != agent.ExternalPortName || origin.GetFollowedPort() != "") &&
 		sampling.Final.GetState() == pb.SamplerState_sampler_stopped && s.hasMatchingSuccessor(originIndex)
 	return sampling
 }
@@ -141,6 +141,7 @@ func (s *Set) hasMatchingSuccessor(originIndex int) bool {
 	origin := s.Evidence.Origins[originIndex]
 	for index, later := range s.Evidence.Origins {
 		if index > originIndex && later.GetDirection() == pb.Direction_forward && later.GetPort() == origin.GetPort() && later.GetSwitchId() != origin.GetSwitchId() &&
+			later.GetFollowedPort() == origin.GetFollowedPort() &&
 			slices.ContainsFunc(s.GetHop(later.GetSwitchId()).Epochs, func(epoch *Epoch) bool {
 				return FindSampler(epoch.GetWatermark().GetSamplers(), index).GetMatchedCount() > 0
 			}) {

@@ -23,8 +23,22 @@ var destinationReached = premise[packetQuestion]{"DestinationReached", pb.Inconc
 	if q.Evidence.GetHasUnverifiedPorts() {
 		return q.epoch.Hop.Fail(&fact.Fact{Kind: fact.TracerDown, Valid: fact.Always, Detail: UnverifiedPortDetail})
 	}
+	if q.last.GetMayReenter() {
+		return q.epoch.Hop.Fail(q.getReentryFact(q.epoch.Hop))
+	}
 	return q.epoch.Hop.Fail(nil)
 }}
+
+// ReentryDetail is the detail of packets that left by an external port for a public address of a NIC.
+const ReentryDetail = "no mark crosses the network outside the overlay"
+
+// getReentryFact returns one fact for all packets with ReentryDetail that left hop.
+func (p *Prover) getReentryFact(hop *fact.Hop) *fact.Fact {
+	// No link leads from a hop to itself, so no other fact has this key.
+	cause := p.getLinkFact(fact.MarkRemoved, hop, hop)
+	cause.Detail = ReentryDetail
+	return cause
+}
 
 // hasOwnDrop reports whether the visit of sibling has an error other than that of a copy for another port.
 func (p *Prover) hasOwnDrop(steps []*pb.Step, sibling *pb.Step) bool {
