@@ -131,7 +131,7 @@ func buildDirection(analysis *proof.Analysis, sample *proof.Sample) *pb.Directio
 		causeIndex := max(0, slices.Index(result.LossSites, sites[index]), slices.Index(result.Uncertainties, uncertainties[index]))
 		addPacketGroup(result, &pb.PacketGroup{Fate: group.State, NodeIndexes: nodeIndexes, CauseIndex: uint32(causeIndex), MayBeUnused: isUnusedDiscovery(analysis, group)}, group.PacketIDs)
 	}
-	result.LostFlows = listLostFlows(analysis.Evidence.GetMarkedFlows(), result)
+	result.LostFlows = listLostFlows(analysis, result)
 	decideOutcome(analysis, result, sample)
 	nameUnmarkedSites(analysis, result, sample)
 	describeUnderlay(analysis, result, sample)
@@ -140,6 +140,8 @@ func buildDirection(analysis *proof.Analysis, sample *proof.Sample) *pb.Directio
 	}
 	result.IsFromOutside = analysis.Applies(fact.DetailedResults) && sample.Direction == pb.Direction_forward &&
 		slices.ContainsFunc(sample.Origins, func(origin fact.Sampling) bool { return origin.GetPort() == agent.ExternalPortName })
+	describeEnds(analysis, result, sample)
+	compareSizes(analysis, result, sample)
 	result.KeepsDestinationAddresses = keepsDestinationAddresses(analysis, sample)
 	if analysis.Applies(fact.SampleDescribed) {
 		describeSample(analysis, result, sample)
@@ -245,7 +247,7 @@ func addUncertainty(analysis *proof.Analysis, result *pb.DirectionResult, group 
 		missing.DueTime -= group.Steps[len(group.Steps)-1].GetTimeSpan()
 	}
 	added := describeMissing(analysis, missing)
-	added.LastSeenSwitchId = group.GetLastSeenSwitchID()
+	added.LastSeenSwitchId, added.ExitPort = group.GetLastSeenSwitchID(), findOtherExit(analysis, group)
 	if analysis.Applies(fact.DetailedResults) && group.AwaitsOtherReceivers() && added.GetSwitchId() != "" && added.GetSwitchId() != group.Site.SwitchID &&
 		(added.GetReason() == pb.InconclusiveReason_hop_not_armed ||
 			analysis.GetHop(added.GetSwitchId()).GetFailoverGroupMask()&analysis.GetHop(group.Site.SwitchID).GetFailoverGroupMask() != 0) {
@@ -259,7 +261,7 @@ func addUncertainty(analysis *proof.Analysis, result *pb.DirectionResult, group 
 	}
 	index := slices.IndexFunc(result.Uncertainties, func(other *pb.Uncertainty) bool {
 		return other.Reason == added.Reason && other.SwitchId == added.SwitchId && other.LastSeenSwitchId == added.LastSeenSwitchId && other.Detail == added.Detail &&
-			other.IsCausedByTracing == added.IsCausedByTracing &&
+			other.IsCausedByTracing == added.IsCausedByTracing && other.ExitPort == added.ExitPort &&
 			other.AddressedSwitchId == added.AddressedSwitchId
 	})
 	if index < 0 {

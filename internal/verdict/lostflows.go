@@ -5,12 +5,14 @@ import (
 	"slices"
 
 	"github.com/curiocloud/hoptrace/internal/util/packetset"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
+	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// listLostFlows returns those of flows that have a packet at a loss site of result.
-func listLostFlows(flows []*pb.MarkedFlow, result *pb.DirectionResult) (lostFlows []*pb.LostFlow) {
-	for _, marked := range flows {
+// listLostFlows returns the marked flows that have a packet at a loss site of result.
+func listLostFlows(analysis *proof.Analysis, result *pb.DirectionResult) (lostFlows []*pb.LostFlow) {
+	for _, marked := range analysis.Evidence.GetMarkedFlows() {
 		lost, largestCount := &pb.LostFlow{Flow: marked.GetFlow()}, uint32(0)
 		for siteIndex, site := range result.GetLossSites() {
 			count := countSharedIDs(marked.GetPacketIds(), site.GetPacketIds())
@@ -20,6 +22,9 @@ func listLostFlows(flows []*pb.MarkedFlow, result *pb.DirectionResult) (lostFlow
 		}
 		if lost.GetLostCount() == 0 {
 			continue
+		}
+		if analysis.Applies(fact.ObservedCauses) {
+			lost.OtherSiteCount = lost.GetLostCount() - largestCount
 		}
 		for _, group := range result.GetPacketGroups() {
 			lost.MarkedCount += countSharedIDs(marked.GetPacketIds(), group.GetPacketIds())

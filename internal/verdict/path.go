@@ -55,6 +55,7 @@ func buildPath(analysis *proof.Analysis, result *pb.DirectionResult, sample *pro
 		edge.MeanTransit = durationpb.New(time.Duration(transit.sum / transit.count))
 	}
 	for index, node := range result.Nodes {
+		sortExits(node)
 		if residence := builder.residences[index]; residence.count > 0 {
 			node.MeanResidence = durationpb.New(time.Duration(residence.sum / residence.count))
 		}
@@ -157,7 +158,8 @@ func (b *pathBuilder) addStep(nodeIndex uint32, step *pb.Step, group *proof.Grou
 		}
 		return
 	}
-	if step.GetMaxResidence() > 0 {
+	// A packet that is dropped may wait for seconds, as for a neighbor entry, and delays no other.
+	if step.GetMaxResidence() > 0 && (event.GetKind() == pb.EventKind_leave || !b.Applies(fact.ObservedCauses)) {
 		b.residences[nodeIndex] = b.residences[nodeIndex].add(step.GetMeanResidence(), group.Count)
 		node.MaxResidence = durationpb.New(max(node.GetMaxResidence().AsDuration(), time.Duration(step.GetMaxResidence())))
 	}
@@ -173,6 +175,7 @@ func (b *pathBuilder) addStep(nodeIndex uint32, step *pb.Step, group *proof.Grou
 		node.ExitPort, node.ExitLink = event.GetPeer(), event.GetLink()
 		if group.Missing.Premise == "" && group.State != pb.Fate_lost {
 			b.count(&node.DeliveredCount, group)
+			b.countExit(node, event, group)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/curiocloud/hoptrace/flow"
@@ -17,6 +18,28 @@ type markedFlow struct {
 	selector         flow.Selector
 	packetIDs        []int
 	undeliveredCount int
+	// isConnection is set if selector has the client's port. marked is when its packets were marked, on the collector's clock.
+	isConnection bool
+	marked       markedPeriod
+}
+
+type markedPeriod struct{ start, end int64 }
+
+// minLastingDivisor: the marks of a connection that may outlast the trace span at least one in so many parts of the sample.
+const minLastingDivisor = 10
+
+// omitEndedConnections returns flows without the connections that a new trace would probably not find, unless one has most of
+// the undelivered packets. A connection has ended if it has had no mark for longer than it had marks.
+func omitEndedConnections(flows []markedFlow) []markedFlow {
+	sample, undeliveredCount := markedPeriod{math.MaxInt64, math.MinInt64}, 0
+	for _, marked := range flows {
+		sample, undeliveredCount = markedPeriod{min(sample.start, marked.marked.start), max(sample.end, marked.marked.end)}, undeliveredCount+marked.undeliveredCount
+	}
+	return slices.DeleteFunc(flows, func(marked markedFlow) bool {
+		duration := marked.marked.end - marked.marked.start
+		hasEnded := duration < max(sample.end-marked.marked.end, (sample.end-sample.start)/minLastingDivisor)
+		return marked.isConnection && hasEnded && 2*marked.undeliveredCount <= undeliveredCount
+	})
 }
 
 // addMarkedFlows sets the marked_flows of a wildcard. A step group has the tuple of only one of its packets.
@@ -24,7 +47,7 @@ func (s *summarizer) addMarkedFlows() {
 	if len(s.evidence.GetOrigins()) == 0 || s.evidence.GetProbe() || !proof.HasWildcard(s.evidence.Origins[0].GetSelector()) || !s.hasUndeliveredPacket() {
 		return
 	}
-	flows := slices.DeleteFunc(s.groupByFlow(), func(marked markedFlow) bool { return marked.undeliveredCount == 0 })
+	flows := slices.DeleteFunc(omitEndedConnections(s.groupByFlow()), func(marked markedFlow) bool { return marked.undeliveredCount == 0 })
 	slices.SortStableFunc(flows, func(left, right markedFlow) int { return cmp.Compare(right.undeliveredCount, left.undeliveredCount) })
 	for _, marked := range flows[:min(len(flows), maxMarkedFlowCount)] {
 		var packetIDs packetset.Set
@@ -70,8 +93,11 @@ func (s *summarizer) groupByFlow() (flows []markedFlow) {
 		selector := narrowWildcard(wildcards[wildcardIndex], tuple)
 		index, found := flowIndexes[selector]
 		if !found {
-			index, flowIndexes[selector], flows = len(flows), len(flows), append(flows, markedFlow{selector: selector})
+			added := markedFlow{selector: selector, isConnection: selector.SourcePort != 0 && selector.DestinationPort != 0, marked: markedPeriod{math.MaxInt64, math.MinInt64}}
+			index, flowIndexes[selector], flows = len(flows), len(flows), append(flows, added)
 		}
+		markTime := s.getClock(first).Earliest(first.time)
+		flows[index].marked = markedPeriod{min(flows[index].marked.start, markTime), max(flows[index].marked.end, markTime)}
 		if flows[index].packetIDs = append(flows[index].packetIDs, packetID); !s.hasDelivery(packetID) {
 			flows[index].undeliveredCount++
 		}

@@ -67,6 +67,10 @@ func (w wording) suggestForNoTraffic(forward *pb.DirectionResult) advice {
 		return advice{owner: supportTeam, text: "Check the flow's addresses, and rerun the trace."}
 	case FormatFilter(request.GetFilter()) != "":
 		step = "Rerun while such packets are sent, with a longer " + w.names.window + ", or without " + w.names.filter + "."
+		if w.applies(fact.ExpectedExits) {
+			brief = "Rerun without the filter, which selects only forward packets. For a download, swap source and destination instead."
+			step += " The filter selects only forward packets: for the large packets of a download, swap source and destination."
+		}
 	case hasAnyProtocol(request) && !w.trace.GetInbound() && request.GetFlow().GetDestinationPort() == 0:
 		return advice{owner: supportTeam, text: "Rerun the trace while the VM sends traffic. If packets may not reach it, read its drops, or trace them from the client."}
 	case request.GetFlow() != nil && request.GetFlow().SourcePort != nil:
@@ -78,6 +82,9 @@ func (w wording) suggestForNoTraffic(forward *pb.DirectionResult) advice {
 	}
 	if w.trace.GetInbound() {
 		translation = "If the NIC does receive this flow, a load balancer or NAT may translate it on the way: trace it from the client's VM, with the address that the client uses."
+	}
+	if w.mayLackNeighbor() {
+		step += " If the customer was sending, check `ip neighbor` in the guest and the port of its next hop: without an answer to ARP or neighbor discovery, a guest sends no packet."
 	}
 	return advice{supportTeam, brief, joinSentences(step, translation)}
 }

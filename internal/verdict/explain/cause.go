@@ -125,6 +125,8 @@ func describeDropReason(drop *pb.Drop) string {
 	switch meaning := dropWording[drop.GetReason()].meaning; {
 	case meaning == "":
 		return ""
+	case describeTunnelDrop(drop) != "":
+		return describeTunnelDrop(drop)
 	case queueNames[drop.GetQueue()] != "":
 		return queueNames[drop.GetQueue()] + " was full"
 	case drop.GetMtu() != 0:
@@ -177,6 +179,14 @@ func formatLoop(result *pb.DirectionResult) string {
 }
 
 func (w wording) suggestForSite(site *pb.LossSite, result *pb.DirectionResult) advice {
+	step := w.suggestForCause(site, result)
+	if mayBeMisdirected(site) {
+		return suggestForMisdirection(site, result, step)
+	}
+	return step
+}
+
+func (w wording) suggestForCause(site *pb.LossSite, result *pb.DirectionResult) advice {
 	switchID, drop := site.GetSwitchId(), site.GetDrop()
 	switch {
 	case w.isLossBySize(site, result):
@@ -208,6 +218,8 @@ func (w wording) suggestForSite(site *pb.LossSite, result *pb.DirectionResult) a
 			switchOwner, "Fix the forwarding loop through " + switchID + ".",
 			"Check the routes to the destination on " + joinList(result.GetLoopSwitchIds()) + ".",
 		}
+	case w.isTunnelDrop(drop):
+		return suggestForTunnelDrop(switchID, drop)
 	case isShaped(drop):
 		return advice{
 			switchOwner, "Raise the shaper's limit on " + switchID + ", or ask the customer to send less.",

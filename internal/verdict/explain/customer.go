@@ -18,6 +18,8 @@ const (
 	delayMessage        = "We found no packet loss during the test, but a delay in our network, which we are investigating."
 	openQuestionMessage = "The packets that we sampled arrived, but others may not have. We are investigating further."
 	noTrafficMessage    = "We saw no such traffic during the test. Please confirm the addresses and ports, and send it while we test again."
+	unansweredMessage   = "We saw no such traffic during the test. Please confirm the addresses and ports. If you were sending it, we will investigate further."
+	untranslatedMessage = "The packets left our network, and we saw no replies. We are checking the translation of their source address."
 	suspectedMessage    = "We see signs of packet loss, but have not confirmed it. We are investigating further."
 	inconclusiveMessage = "Our test could not show whether packets are lost. We are investigating further."
 	lossMessage         = "We confirmed packet loss on this path, and are passing it to the responsible team."
@@ -42,6 +44,8 @@ func (w wording) adviseCustomer(groups []packetGroup, counted countedLoss) strin
 	case index >= 0:
 	case counted.missingCount > 0 || verdict.GetReason() == pb.InconclusiveReason_unsampled_loss:
 		return suspectedMessage
+	case verdict.GetReason() == pb.InconclusiveReason_no_traffic && w.mayLackNeighbor():
+		return unansweredMessage
 	case verdict.GetReason() == pb.InconclusiveReason_no_traffic:
 		return noTrafficMessage
 	default:
@@ -62,6 +66,8 @@ func (w wording) getSiteMessage(group packetGroup) string {
 		return sizeMessage
 	case isShaped(group.site.GetDrop()):
 		return rateLimitMessage
+	case w.isTunnelDrop(group.site.GetDrop()) || mayBeMisdirected(group.site):
+		return lossMessage
 	default:
 		return cmp.Or(dropMessages[group.site.GetDrop().GetReason()], lossMessage)
 	}

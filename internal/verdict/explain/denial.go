@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/curiocloud/hoptrace/internal/verdict"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -27,6 +28,15 @@ func describeDenial(drop *pb.Drop) string {
 
 func describeMissingAllowRule(drop *pb.Drop) string {
 	return "no allow rule matched" + prefixIfSet(" in ", drop.GetAllowGroups())
+}
+
+// nameDefaultDeny returns a clause with the comment of the rule of drop, or "". Its author may have meant it as a block.
+func (w wording) nameDefaultDeny(drop *pb.Drop) string {
+	_, comment, hasComment := strings.Cut(drop.GetRuleName(), ", with the comment ")
+	if !hasComment || !drop.GetIsDefaultDeny() || !w.applies(fact.ObservedCauses) {
+		return ""
+	}
+	return " before the rule " + truncateWords(comment, maxNameWordCount)
 }
 
 // formatRuleName prefers the name that the rule has in its owner's tool.

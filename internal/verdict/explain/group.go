@@ -79,7 +79,7 @@ func compareGroups(left, right packetGroup) int {
 func (g packetGroup) includes(cause *pb.Uncertainty) bool {
 	if g.site == nil {
 		// The wording of store_restored names no switch.
-		return g.cause.GetReason() == cause.GetReason() &&
+		return g.cause.GetReason() == cause.GetReason() && g.cause.GetExitPort() == cause.GetExitPort() &&
 			(g.cause.GetSwitchId() == cause.GetSwitchId() || cause.GetReason() == pb.InconclusiveReason_store_restored)
 	}
 	return cause.GetReason() == pb.InconclusiveReason_mark_unverified && g.site.GetKind() == pb.SiteKind_before_hop &&

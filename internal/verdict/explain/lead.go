@@ -59,7 +59,7 @@ func (w wording) deriveLead() *pb.Lead {
 		}
 	}
 	lead.What = fitLine(lead.GetWhat())
-	lead.Where = fitLine(location, countedLocation, describeOtherGroups(groups), w.describeProbeScope(), w.describeLongestDelay())
+	lead.Where = fitLine(location, describeExpectedSwitch(largest.site, largest.result), countedLocation, describeOtherGroups(groups), w.describeProbeScope(), w.describeLongestDelay())
 	lead.Action = formatAction(step)
 	return lead
 }
@@ -136,6 +136,10 @@ func (w wording) formatCountedShare(result *pb.DirectionResult) string {
 	if counts.GetCoverage() != pb.CountCoverage_counts_complete || counts.GetMissingCount() < uint64(max(1, result.GetLostCount())) || w.trace.GetVerdict().GetProbe() {
 		return ""
 	}
+	if w.formatFilterScope(result) != "" && w.applies(fact.ObservedCauses) {
+		// Flow counters count every packet of a connection, whatever the filter.
+		return ""
+	}
 	share := formatLossRate(counts.GetMissingCount(), counts) + " of the flow's " + getPacketNoun(result) + "s" + w.formatFilterScope(result)
 	if counts.GetLostOrLateCount() > 0 {
 		return "at least " + share
@@ -176,6 +180,8 @@ func (w wording) describeCountedLoss(counted countedLoss) string {
 func (w wording) describeUnprovenGroup(group packetGroup) string {
 	result := group.result
 	switch {
+	case group.cause.GetReason() == pb.InconclusiveReason_no_traffic && len(w.listGatewayAddresses()) > 0:
+		return "No packet for " + nameOrCount(w.listGatewayAddresses(), "watched address") + w.formatFilterScope(result) + " was seen" + w.formatSamplePeriod(result) + ". That says nothing about loss."
 	case group.cause.GetReason() == pb.InconclusiveReason_no_traffic:
 		return "No packet of this flow" + w.formatFilterScope(result) + " was seen" + w.formatSamplePeriod(result) + ". That says nothing about loss."
 	case group.cause.GetIsCausedByTracing():
@@ -200,7 +206,7 @@ func (w wording) locateSite(group packetGroup) string {
 	case site.GetKind() == pb.SiteKind_before_hop:
 		cause = "sent into the underlay, and not received " + formatArrivalTimeout(site)
 	case drop.GetIsDefaultDeny() || IsDenial(site) && drop.GetRuleId() == "" && !drop.GetIsRuleUnknown():
-		cause = "no allow rule matched"
+		cause = "no allow rule matched" + w.nameDefaultDeny(drop)
 	case IsDenial(site):
 		cause = "refused by " + formatShortRuleName(drop)
 	case isShaped(drop):
@@ -236,7 +242,11 @@ func (w wording) locateCause(group packetGroup) string {
 	case cause.GetReason() == pb.InconclusiveReason_unsampled_loss:
 		return "Not proven: counters miss most " + cmp.Or(formatCountedLocation(cause), wholePathLocation) + "."
 	case cause.GetReason() == pb.InconclusiveReason_no_traffic:
-		return "Nothing matched" + prefixIfSet(" at ", cause.GetSwitchId()) + "."
+		return w.locateNoTraffic(cause)
+	case cause.GetExitPort() != "":
+		return "Not known: " + describeOtherExit(group.result, cause) + "."
+	case w.findUnlistedPeer(group.result, cause).IsValid():
+		return "Not known: " + describeUnlistedPeer(cause.GetSwitchId(), w.findUnlistedPeer(group.result, cause)) + "."
 	case cause.GetIsCausedByTracing():
 		return "The link to " + cause.GetSwitchId() + " refuses marked packets."
 	case cause.GetAddressedSwitchId() != "":
@@ -312,6 +322,8 @@ func (w wording) deriveNoLossLead() *pb.Lead {
 		message = probesMessage
 	case hasMissingCounts(forward) || hasMissingCounts(reply):
 		message = openQuestionMessage
+	case w.findUntranslatedExit() != "":
+		message = untranslatedMessage
 	case hasAnyProtocol(w.trace.GetRequest()):
 		step, message = advice{owner: supportTeam, text: "Ask which connection fails, and trace that flow. The VM's drop history may show it."}, anyProtocolMessage
 	case hasNoReplies(reply):
@@ -333,11 +345,17 @@ func (w wording) deriveNoLossLead() *pb.Lead {
 func (w wording) formatExits(result *pb.DirectionResult) string {
 	var ports []string
 	for _, node := range result.GetNodes() {
-		if node.GetDeliveredCount() > 0 && node.GetExitLink() == pb.Link_external_port {
-			return "to the cloud's edge"
-		} else if node.GetDeliveredCount() > 0 {
-			ports = append(ports, node.GetExitPort())
+		for _, exit := range listExits(node) {
+			if exit.GetLink() != pb.Link_external_port {
+				ports = append(ports, exit.GetPort())
+			}
 		}
+	}
+	if slices.ContainsFunc(result.GetNodes(), hasExternalExit) {
+		if len(ports) > 0 && w.applies(fact.ExpectedExits) {
+			return "inside and outside"
+		}
+		return "to the cloud's edge"
 	}
 	return "to " + cmp.Or(nameOrCount(ports, "NIC"), "the destination")
 }

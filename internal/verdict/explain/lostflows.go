@@ -40,10 +40,14 @@ func DescribeLostFlows(trace *pb.Trace) *LostFlows {
 			}
 			omittedCount -= int64(lost.GetLostCount())
 			site, selection := result.GetLossSites()[lost.GetSiteIndex()], FormatSelection(&pb.TraceRequest{Flow: lost.GetFlow(), Filter: request.GetFilter()})
+			loss := fmt.Sprintf("%d of %s %s %s", lost.GetLostCount()-lost.GetOtherSiteCount(), FormatCount(lost.GetMarkedCount(), "sampled "+getPacketNoun(result)),
+				getSiteVerb(site), FormatSiteLocation(site))
+			if lost.GetOtherSiteCount() > 0 {
+				loss += fmt.Sprintf(", and %d lost elsewhere", lost.GetOtherSiteCount())
+			}
 			described.Flows = append(described.Flows, LostFlow{
-				Flow: selection,
-				Loss: Sanitize(fmt.Sprintf("%d of %s %s %s", lost.GetLostCount(), FormatCount(lost.GetMarkedCount(), "sampled "+getPacketNoun(result)),
-					getSiteVerb(site), FormatSiteLocation(site))),
+				Flow:    selection,
+				Loss:    Sanitize(loss),
 				Command: FormatTraceCommand(request.GetVm(), request.GetNic(), selection),
 				FormURL: "/?" + url.Values{"vm": {request.GetVm()}, "nic": {request.GetNic()}, "flow": {selection}}.Encode(),
 			})

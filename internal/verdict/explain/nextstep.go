@@ -97,9 +97,7 @@ func suggestForInterruptions(verdict *pb.Verdict) []string {
 func (w wording) suggestForNoLoss(hasDelay bool) advice {
 	verdict := w.trace.GetVerdict()
 	forward, reply := findDirection(verdict, pb.Direction_forward), findDirection(verdict, pb.Direction_reply)
-	leavesCloud := slices.ContainsFunc(forward.GetNodes(), func(node *pb.PathNode) bool {
-		return node.GetDeliveredCount() > 0 && node.GetExitLink() == pb.Link_external_port
-	})
+	leavesCloud := slices.ContainsFunc(forward.GetNodes(), hasExternalExit)
 	var steps []string
 	owner, brief := supportTeam, "Rerun the trace, waiting for loss: the flow counts miss a few packets."
 	isForwardOnly := w.trace.GetRequest().GetDirections() == pb.Directions_forward_only
@@ -117,6 +115,8 @@ func (w wording) suggestForNoLoss(hasDelay bool) advice {
 		steps = append(steps, suggestForMissingCounts(reply))
 	case hasDelay:
 		return advice{}
+	case w.findUntranslatedExit() != "":
+		return suggestForUntranslatedExit(w.findUntranslatedExit())
 	case leavesCloud:
 		owner, brief = customer, "Check the path outside the cloud, which was not traced."
 		steps = append(steps, "Check the path outside the cloud, which was not traced.")

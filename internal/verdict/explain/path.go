@@ -201,15 +201,16 @@ func describeHop(node *pb.PathNode, nodeIndex int, isProbe bool) Hop {
 	for _, rewrite := range describeRewrites(node) {
 		addLabelled(ToneNeutral, rewrite, strings.Join(strings.Fields(rewrite)[:2], " "))
 	}
-	switch count := node.GetDeliveredCount(); {
-	case count == 0:
-	case isProbe:
-		text := FormatCount(count, "probe") + " reached the port"
-		addLabelled(ToneDelivered, text+" "+node.GetExitPort()+", and ended there", text)
-	case node.GetExitLink() == pb.Link_external_port:
-		addRemark(ToneDelivered, fmt.Sprintf("%d left the cloud", count))
-	default:
-		addLabelled(ToneDelivered, fmt.Sprintf("%d delivered to %s", count, node.GetExitPort()), fmt.Sprintf("%d to %s", count, node.GetExitPort()))
+	for _, exit := range listExits(node) {
+		switch count := exit.GetDeliveredCount(); {
+		case isProbe:
+			text := FormatCount(count, "probe") + " reached the port"
+			addLabelled(ToneDelivered, text+" "+exit.GetPort()+", and ended there", text)
+		case exit.GetLink() == pb.Link_external_port:
+			addRemark(ToneDelivered, fmt.Sprintf("%d left the cloud", count))
+		default:
+			addLabelled(ToneDelivered, fmt.Sprintf("%d delivered to %s", count, exit.GetPort()), fmt.Sprintf("%d to %s", count, exit.GetPort()))
+		}
 	}
 	if state := describeState(node.GetState()); state != "" {
 		addRemark(ToneUnproven, state)

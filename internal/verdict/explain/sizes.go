@@ -5,20 +5,24 @@ import (
 	"fmt"
 
 	"github.com/curiocloud/hoptrace/internal/verdict"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // isLossBySize reports whether site has no logged reason, and lost only packets that are larger than those which passed.
 func (w wording) isLossBySize(site *pb.LossSite, result *pb.DirectionResult) bool {
+	if w.applies(fact.ObservedCauses) {
+		return site.GetFollowsSize()
+	}
 	if underlay := site.GetUnderlay(); underlay != nil {
 		return underlay.GetFollowsSize()
 	}
 	return w.advisesByObstacle() && site.GetDrop().GetReason() <= pb.DropReason_unknown && verdict.IsLossBySize(site, result.GetDeliveredSizes(), result.GetDeliveredCount())
 }
 
-// getPassedSizes returns the sizes of the packets that crossed the link of site if they are known, and otherwise of the delivered ones.
+// getPassedSizes returns the sizes of the packets that passed site if they are known, and otherwise of the delivered ones.
 func getPassedSizes(site *pb.LossSite, result *pb.DirectionResult) *pb.SizeRange {
-	return cmp.Or(site.GetUnderlay().GetArrivedSizes(), result.GetDeliveredSizes())
+	return cmp.Or(site.GetPassedSizes(), site.GetUnderlay().GetArrivedSizes(), result.GetDeliveredSizes())
 }
 
 func suggestForLossBySize(site *pb.LossSite, result *pb.DirectionResult) advice {

@@ -79,7 +79,7 @@ func (w wording) summarizeVerdict(omittedPrefix string) string {
 	} else if forward := findDirection(verdict, pb.Direction_forward); forward.GetIsFromOutside() && len(forward.GetLossSites()) == 0 {
 		sentences = append(sentences, "Only packets from outside the cloud were watched; for a client inside it, trace from that VM.", describeWatchedGateways(forward))
 	}
-	return joinSentences(sentences...)
+	return joinSentences(append(sentences, w.describeWatchedEntries())...)
 }
 
 // describeEarlyEnd limits the sites of a trace that ended early to the period of its sample, and otherwise returns "".
@@ -342,12 +342,12 @@ func compareSizes(site *pb.LossSite, result *pb.DirectionResult) string {
 func (w wording) summarizeDelivery(result *pb.DirectionResult) string {
 	var ports, gateways []string
 	for _, node := range result.GetNodes() {
-		switch {
-		case node.GetDeliveredCount() == 0:
-		case node.GetExitLink() == pb.Link_external_port:
-			gateways = append(gateways, node.GetSwitchId())
-		default:
-			ports = append(ports, node.GetExitPort())
+		for _, exit := range listExits(node) {
+			if exit.GetLink() == pb.Link_external_port {
+				gateways = append(gateways, node.GetSwitchId())
+			} else {
+				ports = append(ports, exit.GetPort())
+			}
 		}
 	}
 	var exits []string

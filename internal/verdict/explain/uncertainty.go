@@ -29,6 +29,11 @@ func (w wording) describeUncertainty(result *pb.DirectionResult, cause *pb.Uncer
 			FormatCount(cause.GetPacketCount(), "packet"), cause.GetLastSeenSwitchId(), receiverID, cause.GetSwitchId(), w.describeReason(cause)+formatUnwatchedDetail(cause)))
 	}
 	text := w.describeReason(cause) + formatDetail(cause)
+	if cause.GetExitPort() != "" {
+		text = describeOtherExit(result, cause)
+	} else if peer := w.findUnlistedPeer(result, cause); peer.IsValid() {
+		text = describeUnlistedPeer(cause.GetSwitchId(), peer)
+	}
 	if cause.GetPacketCount() > 0 {
 		text += "; " + parts.bound + FormatCount(cause.GetPacketCount(), "packet") + " unproven"
 	}
@@ -144,6 +149,12 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 			fmt.Sprintf("Check whether %s has taken over the address of %s. If not, check the underlay between %s and %[2]s. "+
 				"For a proof, rerun the trace while the agent of %[1]s answers and is armed.", hop, receiverID, cause.GetLastSeenSwitchId()),
 		}
+	}
+	if cause.GetExitPort() != "" {
+		return w.suggestForOtherExit(result, cause)
+	}
+	if peer := w.findUnlistedPeer(result, cause); peer.IsValid() {
+		return suggestForUnlistedPeer(hop, peer)
 	}
 	if step := w.suggestForObstacle(result, cause); step.text != "" {
 		return step

@@ -29,6 +29,11 @@ var destinationReached = premise[packetQuestion]{"DestinationReached", pb.Inconc
 	return q.epoch.Hop.Fail(nil)
 }}
 
+// IsAtOtherPort reports whether the packets are unproven because they left for a port that is not their destination's.
+func (c *Conclusion) IsAtOtherPort() bool {
+	return c.Missing.Premise == destinationReached.name && !c.Missing.HasCause(fact.TracerDown)
+}
+
 // ReentryDetail is the detail of packets that left by an external port for a public address of a NIC.
 const ReentryDetail = "no mark crosses the network outside the overlay"
 

@@ -16,6 +16,9 @@ import (
 // maxPathLength bounds the jumps that are followed back from a drop.
 const maxPathLength = 4
 
+// anonymousChainPrefix begins the name that the kernel gives to the chain of "jump { ... }".
+const anonymousChainPrefix = "__chain"
+
 // rulePath is a rule that dropped a packet, then the rule that jumped to its chain, and so on. Unused elements are zero.
 type rulePath [maxPathLength]Rule
 
@@ -49,6 +52,8 @@ type listedRule struct {
 	conditions string
 	// followsAllowRule is set if an earlier rule of its chain can accept a packet.
 	followsAllowRule, isLast, isInBaseChain bool
+	// allowTexts are those earlier rules, in the syntax of nft.
+	allowTexts []string
 }
 
 var (
@@ -64,6 +69,8 @@ var (
 
 	// broadConditionsPattern matches conditions, in either syntax, that name only interfaces or a protocol.
 	broadConditionsPattern = regexp.MustCompile(`^((meta )?[io]if(name)? (!= )?\S+ ?|(meta (l4proto|nfproto)|ip protocol) \S+ ?|(! )?-[iop] \S+ ?)+$`)
+	// scopePattern matches a condition of nft that selects some interfaces or protocols. A negated one selects nearly all.
+	scopePattern = regexp.MustCompile(`\b([io]if)(?:name)? (!= )?(\S+)|\b(?:l4proto|nfproto|ip protocol) (\S+)`)
 )
 
 var (
@@ -76,8 +83,7 @@ var (
 func parseChain(listing string, rule Rule) (listed listedRule, number int) {
 	listed.name = fmt.Sprintf("the nftables rule with handle %d in chain %s", rule.handle, rule.formatChain())
 	ruleCount := 0
-	for line := range strings.Lines(listing) {
-		line = strings.TrimSpace(line)
+	for _, line := range listRuleLines(listing) {
 		listed.isInBaseChain = listed.isInBaseChain || strings.HasPrefix(line, "type ")
 		groups := nftRulePattern.FindStringSubmatch(line)
 		if groups == nil {
@@ -88,7 +94,7 @@ func parseChain(listing string, rule Rule) (listed listedRule, number int) {
 		case groups[2] == strconv.FormatUint(rule.handle, 10):
 			number, listed.nftText = ruleCount, groups[1]
 		case number == 0 && nftAllowPattern.MatchString(quotedPattern.ReplaceAllString(groups[1], "")):
-			listed.followsAllowRule = true
+			listed.followsAllowRule, listed.allowTexts = true, append(listed.allowTexts, groups[1])
 		}
 	}
 	if comment := nftCommentPattern.FindStringSubmatch(listed.nftText); comment != nil {
@@ -97,6 +103,22 @@ func parseChain(listing string, rule Rule) (listed listedRule, number int) {
 	listed.text, listed.isLast = listed.nftText, number == ruleCount
 	listed.conditions = strings.TrimSpace(nftActionPattern.ReplaceAllString(listed.nftText, ""))
 	return listed, number
+}
+
+// listRuleLines returns the lines of listing without their indentation. A rule with an anonymous chain becomes one line.
+func listRuleLines(listing string) (lines []string) {
+	isInAnonymousChain := false
+	for line := range strings.Lines(listing) {
+		switch line = strings.TrimSpace(line); {
+		case !isInAnonymousChain:
+			lines, isInAnonymousChain = append(lines, line), strings.HasSuffix(line, "jump {") || strings.HasSuffix(line, "goto {")
+		case strings.HasPrefix(line, "}"):
+			lines[len(lines)-1], isInAnonymousChain = lines[len(lines)-1]+" "+line, false
+		default:
+			lines[len(lines)-1] += " " + line + ";"
+		}
+	}
+	return lines
 }
 
 // useIptablesForm replaces the name and the text of l, which is the rule with number in its chain, by those that iptables
@@ -126,12 +148,29 @@ func (l *listedRule) formatName() string {
 }
 
 // isDefaultDeny reports whether l takes every packet that the earlier rules of its chain have not accepted, or every such
-// packet of an interface or a protocol.
+// packet of an interface or a protocol for which one of them allows some. Otherwise it is a block, such as a port's quarantine.
 func (l *listedRule) isDefaultDeny() bool {
 	if l.conditions == "" {
 		return l.followsAllowRule || l.isInBaseChain
 	}
-	return l.isLast && l.followsAllowRule && broadConditionsPattern.MatchString(l.conditions)
+	return l.isLast && broadConditionsPattern.MatchString(l.conditions) && slices.ContainsFunc(l.allowTexts, l.hasScopeOf)
+}
+
+// hasScopeOf reports whether the rule allowText names each interface and protocol that l selects.
+func (l *listedRule) hasScopeOf(allowText string) bool {
+	allowText = nftCommentPattern.ReplaceAllString(allowText, "")
+	for _, scope := range scopePattern.FindAllStringSubmatch(l.nftText, -1) {
+		direction, isNegated, name, protocol := scope[1], scope[2] != "", scope[3], scope[4]
+		pattern := `\b` + direction + `(name)? (\{[^}]* )?` + regexp.QuoteMeta(name) + `[, ]`
+		if protocol != "" {
+			// A rule such as "tcp dport 22 accept" implies its protocol.
+			pattern = `(^| )` + regexp.QuoteMeta(protocol) + `[, ]`
+		}
+		if isNamed, _ := regexp.MatchString(pattern, allowText); !isNamed && !isNegated { // An invalid pattern names nothing.
+			return false
+		}
+	}
+	return true
 }
 
 // readRule returns the rule that has the handle of rule now. Its text is empty if there is none.
@@ -150,6 +189,14 @@ func readRule(ctx context.Context, rule Rule, usesRuleNumbers bool) (listed list
 // describeDenial returns the denial by the first rule of path. Its ID is the rule's comment in nftables, or else its handle.
 // A chain that only logs and drops decides nothing, so the rule that jumped to it tells whether that is a default deny.
 func describeDenial(ctx context.Context, path rulePath, usesRuleNumbers bool) *agent.Drop {
+	if strings.HasPrefix(path[0].chain, anonymousChainPrefix) && path[1].handle != 0 {
+		// nft lists such a chain only as a part of the rule that jumps to it, and its rules without their handles.
+		jumping, ruleID := readRule(ctx, path[1], usesRuleNumbers)
+		return &agent.Drop{
+			Reason: pb.DropReason_acl_deny, RuleID: ruleID, RuleGroup: path[1].formatChain(), RuleText: jumping.text,
+			RuleName: jumping.formatName() + ", by a rule of its anonymous chain",
+		}
+	}
 	dropping, ruleID := readRule(ctx, path[0], usesRuleNumbers)
 	drop := &agent.Drop{Reason: pb.DropReason_acl_deny, RuleID: ruleID, RuleGroup: path[0].formatChain(), RuleText: dropping.text, RuleName: dropping.formatName()}
 	deciding, index := dropping, 0

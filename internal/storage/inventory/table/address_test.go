@@ -77,3 +77,26 @@ func TestFingerprintMatchesOnlyAtTheStartOfARecord(t *testing.T) {
 		t.Errorf("buckets = %v, expected 8 and 10", found)
 	}
 }
+
+func TestEqualAddressOfAnotherNetworkIsNoDestination(t *testing.T) {
+	newNIC := func(vm, networkID, address string, publicAddresses ...string) *pb.NIC {
+		return &pb.NIC{Vm: vm, Name: "eth0", SwitchId: "host-1", NetworkId: networkID, Addresses: []string{address}, PublicAddresses: publicAddresses}
+	}
+	buckets, _ := buildBuckets(t, newNIC("own", "net-0", "10.0.0.1"), newNIC("other", "net-1", "10.0.0.1", "203.0.113.1"), newNIC("peer", "net-1", "10.1.0.1"))
+	for _, test := range []struct {
+		port, address string
+		isTranslated  bool
+		expected      pb.AddressOwner
+	}{
+		{"own/eth0", "10.0.0.1", false, pb.AddressOwner_owned_by_port},
+		{"other/eth0", "10.0.0.1", false, pb.AddressOwner_owned_by_other_nic},
+		{"other/eth0", "10.0.0.1", true, pb.AddressOwner_owned_by_port},
+		{"peer/eth0", "10.1.0.1", false, pb.AddressOwner_owned_by_port},
+		{"external", "203.0.113.1", false, pb.AddressOwner_owned_as_public_address},
+		{"external", "10.1.0.1", false, pb.AddressOwner_owned_by_no_nic},
+	} {
+		if owner, err := newView(buckets).FindAddressOwner(t.Context(), "net-0", test.port, netip.MustParseAddr(test.address), test.isTranslated); owner != test.expected || err != nil {
+			t.Errorf("FindAddressOwner(%+v) = %s, %v", test, owner, err)
+		}
+	}
+}

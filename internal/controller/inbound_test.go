@@ -1,0 +1,67 @@
+package controller_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/curiocloud/hoptrace/internal/controller"
+)
+
+// routedInventory gives tenant-1 further networks. Two of them have 10.0.5.1, and one has the address of vm-1 too.
+const routedInventory = testInventory + `kind,id,tenant,router_ids,gateway_ids
+network,net-3,tenant-1
+network,net-4,tenant-1
+network,net-5,tenant-1
+kind,vm,name,switch_id,network_id,addresses,public_addresses,gateway_ids
+nic,vm-4,eth0,host-3,net-3,10.0.4.1 10.0.5.1,203.0.113.4,host-3 gateway-1
+nic,vm-5,eth0,host-2,net-4,10.0.5.1
+nic,vm-6,eth0,host-2,net-5,10.0.6.1 10.0.1.5
+`
+
+func TestPlanWatchesWhereTheRequestedFlowCanEnter(t *testing.T) {
+	t.Parallel()
+	server := startWithInventory(t, controller.Config{})
+	requireNoError(t, server.importFile(t.Context(), strings.NewReader(routedInventory)))
+	for _, test := range []struct{ name, vm, source, destination, expected string }{
+		{"a source in another network of the tenant", "vm-1", "10.0.4.1", "10.0.1.5", "host-3 vm-4/eth0 10.0.1.5 ; "},
+		{"a source in two such networks", "vm-1", "10.0.5.1", "10.0.1.5", "several networks"},
+		{
+			"a source whose own network has the destination", "vm-1", "10.0.6.1", "10.0.1.5",
+			"gateway-1 external 203.0.113.7 ; gateway-1 external 10.0.1.5 ; gateway-2 external 203.0.113.7 ; gateway-2 external 10.0.1.5 ; ",
+		},
+		{"a NIC that is its own gateway", "vm-4", "198.51.100.1", "203.0.113.4", "gateway-1 external 203.0.113.4 ; host-3 external 203.0.113.4 vm-4/eth0; "},
+	} {
+		trace, err := server.createTrace(t.Context(), newRequest(test.vm, test.source, test.destination), "")
+		if err != nil {
+			if !strings.Contains(err.Error(), test.expected) {
+				t.Errorf("%s: the request is refused with %v, expected %q", test.name, err, test.expected)
+			}
+			continue
+		}
+		actual := ""
+		for _, origin := range server.waitForActiveTrace(t, trace).GetPlan().GetOrigins() {
+			actual += fmt.Sprintf("%s %s %s %s; ", origin.GetSwitchId(), origin.GetPort(), origin.GetSelector().GetDestinationAddress(), origin.GetFollowedPort())
+		}
+		if actual != test.expected {
+			t.Errorf("%s: the origins are %q, expected %q", test.name, actual, test.expected)
+		}
+	}
+}
+
+func TestPlanHasADestinationInAnyNetworkOfTheTenant(t *testing.T) {
+	t.Parallel()
+	server := startWithInventory(t, controller.Config{})
+	requireNoError(t, server.importFile(t.Context(), strings.NewReader(routedInventory)))
+	for address, expected := range map[string]string{
+		"10.0.4.1": "[vm-4/eth0] [203.0.113.4] true", "203.0.113.9": "[vm-3/ens3] [203.0.113.9] false", "10.0.2.9": "[vm-2/eth0] [] false",
+	} {
+		trace, err := server.createTrace(t.Context(), newRequest("vm-1", "10.0.1.5", address), "")
+		requireNoError(t, err)
+		destinations := server.waitForActiveTrace(t, trace).GetPlan().GetDestinations()
+		forward := destinations[len(destinations)-1]
+		if actual := fmt.Sprint(forward.GetPorts(), forward.GetPublicAddresses(), forward.GetIsRouted()); actual != expected {
+			t.Errorf("the destination of %s is %q, expected %q", address, actual, expected)
+		}
+	}
+}
