@@ -105,6 +105,10 @@ type Config struct {
 	// RecordMemory defaults to a new HeapMemory. Give the agent a recordfile.File, or a restart of the switch loses its
 	// records, and healthy paths that start or end there are inconclusive.
 	RecordMemory RecordMemory
+	// HasPermanentMemory states that every earlier agent of this switch used RecordMemory, which no reboot or cleanup empties. It is off
+	// by default because a file in /run does not meet that. Without it, late packets with the compact mark prove nothing for some
+	// seconds after each start, because an earlier agent may have marked them; see journal/compact-attribution.md.
+	HasPermanentMemory bool
 	// DatapathUptime is for how long the datapath has been running without interruption when New is called. Set it if the
 	// datapath outlives its agents. Without it, a restart of a flow's first or last hop withholds no_loss.
 	DatapathUptime time.Duration
@@ -162,6 +166,7 @@ type Agent struct {
 	demand          demandPoller
 	nextMarkTime    atomic.Int64
 	receiveDrops    receiveDropLog
+	load            loadMonitor
 	drops           dropHistory
 
 	// entryMutex lets only one caller other than a hook wait for mutex, so no hook waits behind thousands of timers.
@@ -187,8 +192,9 @@ type Agent struct {
 	corruptMarks     []corruptSpan
 	held             heldVisits
 	sentKeys         sentKeys
-	// openFollowers has samplers that follow deliveries, by their port's name.
-	openFollowers map[string][]*sampler
+	// openFollowers has samplers that follow deliveries, and wait for untranslated replies.
+	openFollowers map[followerKey][]*sampler
+	sessions      []*Session
 	addressChecks map[addressCheckKey]*addressCheck
 	standingRule  installation
 	flushGroups   map[time.Duration]*flushGroup
@@ -257,7 +263,7 @@ func (a *Agent) Stats() Stats {
 	a.lock()
 	defer a.unlock()
 	stats := a.stats
-	stats.TraceCount, stats.FlowCounterCount = len(a.traces), a.flowCounters.entryCount
+	stats.TraceCount, stats.FlowCounterCount, stats.SessionCount = len(a.traces), a.flowCounters.entryCount, len(a.sessions)
 	return stats
 }
 

@@ -3,7 +3,6 @@ package agent
 import (
 	"hash/maphash"
 	"time"
-	"unique"
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/mark"
@@ -11,7 +10,7 @@ import (
 )
 
 // A packet with the compact mark does not name its trace. The agent holds the records of its visit, and copies them into
-// each trace that claims its flow, before or afterwards. The collector finds the packet ID by the fingerprint.
+// the traces that claim its flow or name its key, before or afterwards. The collector finds the packet ID by the fingerprint.
 
 // maxSentKeyCount bounds the keys of one generation. Beyond it, packets leave without the compact mark.
 const maxSentKeyCount = 1 << 21
@@ -58,7 +57,7 @@ func (a *Agent) ReserveCompactMark(visit Visit, _ string, packet *Packet) bool {
 			return false
 		}
 		arrive := &held.records[0]
-		owner = mixBits(computeCompactKey(&arrive.packet, arrive.packet.Fingerprint), maphash.String(ownerSeed, arrive.event.Value().peer))
+		owner = mixBits(computeCompactKey(&arrive.packet, arrive.packet.Fingerprint), maphash.String(ownerSeed, arrive.event.peer))
 	}
 	if packet.FragmentOffset != 0 || packet.FragmentLength != 0 {
 		owner = mixBits(mixBits(owner, uint64(visit.tag)), uint64(visit.Mark().PacketID))
@@ -95,6 +94,9 @@ func (a *Agent) rotateSentKeys() {
 
 // arriveCompact holds the arrival of a packet with the compact mark. The result is unmarked if the agent cannot hold it.
 func (a *Agent) arriveCompact(arrival event, packet *Packet) Visit {
+	// The fingerprint is computed once, and without the mutex.
+	described := *packet
+	described.Fingerprint, described.Fingerprinter, packet = packet.getFingerprint(), nil, &described
 	a.lockForHook()
 	defer a.unlock()
 	held := a.addHeldVisit(arrival.peer, packet)
@@ -102,7 +104,7 @@ func (a *Agent) arriveCompact(arrival event, packet *Packet) Visit {
 		return Visit{}
 	}
 	visit := Visit{tag: mark.Tag(held.id), fields: compactField}
-	if len(held.claimants) == 0 {
+	if !held.isClaimed() {
 		visit.fields |= unclaimedField
 	}
 	arrival.hopLimit = packet.HopLimit
@@ -122,13 +124,14 @@ func (a *Agent) holdOutcome(visit Visit, outcome event, counted flowCount, packe
 
 // holdRecord adds a record to held, and to the traces that have claimed it.
 func (a *Agent) holdRecord(held *heldVisit, logged event, counted flowCount, packet *Packet) {
-	record := heldRecord{event: unique.Make(logged), counted: counted, packet: *packet}
+	held.records = append(held.records, heldRecord{event: a.held.shareEvent(held.pair, &logged, len(held.records) > 0), counted: counted, packet: *packet})
+	record := &held.records[len(held.records)-1]
 	record.packet.Fingerprinter = nil
 	if logged.kind != pb.EventKind_error && !logged.isAtPort() {
 		record.packet.Fingerprint = packet.getFingerprint()
 	}
 	// The counter must start with the visit and not with its claim. Packets that no trace claims get at most half of the counters.
-	mayCreateCounter := len(held.claimants) > 0 || a.flowCounters.entryCount < a.config.MaxFlowCounterCount/2
+	mayCreateCounter := held.isClaimed() || a.flowCounters.entryCount < a.config.MaxFlowCounterCount/2
 	isCountable := a.config.HooksAllPackets && counted.point.kind != pb.EventKind_event_kind_unspecified
 	if isCountable && a.ensureFlowCounter(&record.counted, packet, mayCreateCounter) {
 		record.counted.counter.traceCount++
@@ -137,18 +140,17 @@ func (a *Agent) holdRecord(held *heldVisit, logged event, counted flowCount, pac
 	}
 	if a.isFollowed(&logged, packet) {
 		record.request = a.describeRequest(a.findConnection(logged.peer, packet), logged.peer, packet)
-		a.watchUnclaimedDelivery(logged.peer, &record)
+		a.watchUnclaimedDelivery(logged.peer, record)
 	}
 	if c := record.request.connection; c != nil {
 		c.watchCount++
 	}
-	for _, claimant := range held.claimants {
-		a.logHeldRecord(claimant, &record, false)
+	for index := range held.claimants {
+		a.logHeldRecord(held, &held.claimants[index], len(held.records)-1, false)
 	}
 	if record.packet.Time == 0 {
 		record.packet.Time = a.now()
 	}
-	held.records = append(held.records, record)
 }
 
 // isFollowed reports whether the agent watches for the replies to packet, a marked one with the event logged.

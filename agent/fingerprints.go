@@ -118,11 +118,7 @@ func (a *Agent) fingerprintRecord(t *trace, logged *event, packet *Packet) uint3
 		return 0
 	}
 	a.coverLink(t, tunnelEnd{peer: logged.peer, sent: logged.kind == pb.EventKind_leave}, &packet.Flow)
-	first := packet.getFingerprint()
-	if first == 0 {
-		return 0
-	}
-	return fingerprint.ComputeForSegment(first, uint16(packet.getSegmentCount()-1), packet.SegmentPayloadSize)
+	return computeLoggedFingerprint(packet)
 }
 
 // coverLink starts the ring of tuple. A second pair of addresses at end starts that of the network, because the next marked

@@ -2,24 +2,25 @@ package agent
 
 import (
 	"net/netip"
-	"slices"
 	"time"
-	"unique"
 
 	"github.com/curiocloud/hoptrace/flow"
 )
 
 const (
-	// A visit that a trace had claimed at its arrival is held for claimedRetention, for a second trace of the same flow. Any
-	// other is held for unclaimedRetention, which covers an outage of the collectors.
+	// A visit that a trace has logged is held for claimedRetention, for a second trace of the same flow. Any other is held for
+	// unclaimedRetention, which covers an outage of the collectors.
 	claimedRetention, unclaimedRetention = 10 * time.Second, 5 * time.Minute
-	// maxHeldVisitCount bounds each of the two kinds. The oldest visit gives way to a new one.
-	maxHeldVisitCount = 1 << 15
-	// maxPeerVisitCount bounds the unclaimed visits from one peer, all of whose packets may have a TTL in the mark's range.
-	// Its further ones count as unmarked.
+	// maxHeldVisitCount bounds the claimed and the unclaimed visits, and maxAwaitedVisitCount those that wait for their keys.
+	// The oldest visit gives way to a new one.
+	maxHeldVisitCount, maxAwaitedVisitCount = 1 << 15, 1 << 16
+	// maxPeerVisitCount bounds the unclaimed visits from one peer, all of whose packets may have a TTL in the mark's range. While
+	// none of them is older than claimedRetention, its further ones count as unmarked.
 	maxPeerVisitCount = maxHeldVisitCount / 4
 	// maxHeldRecordCount bounds the records of one visit, which has one for each copy of a flood.
 	maxHeldRecordCount = 1024
+	// maxSharedEventCount bounds heldVisits.events.
+	maxSharedEventCount = 4096
 )
 
 // heldVisits has the visits of packets that arrived with the compact mark, and the claims on them.
@@ -27,8 +28,11 @@ type heldVisits struct {
 	byID   map[uint64]*heldVisit
 	lastID uint64
 	peers  map[string]*heldPeer
-	// Both queues have the oldest visit first.
-	claimedQueue, unclaimedQueue []*heldVisit
+	// Each visit is in one of the queues, which are ordered by heldVisit.queueTime.
+	claimedQueue, awaitedQueue, unclaimedQueue visitList
+	keyEntryCount                              int
+	// events has recent ones, which records share.
+	events map[event]*event
 	// lostOutcomeTime is when a hook last had an outcome for a visit that was no longer held.
 	lostOutcomeTime time.Duration
 	isSweepDue      bool
@@ -36,10 +40,10 @@ type heldVisits struct {
 
 // heldPeer is the part of heldVisits for the packets from one switch.
 type heldPeer struct {
-	pairs map[addressPair]*heldPair
-	// prefixClaims are the claims that cover several pairs.
-	prefixClaims   []*claim
-	unclaimedCount int
+	pairs  map[addressPair]*heldPair
+	claims claimIndex
+	// unclaimed is its part of heldVisits.unclaimedQueue.
+	unclaimed visitList
 	// completeSince follows the latest packet that was not held.
 	completeSince time.Duration
 }
@@ -55,17 +59,27 @@ func makeAddressPair(tuple *flow.Tuple) addressPair {
 
 // heldPair is the part of a heldPeer for one addressPair.
 type heldPair struct {
-	visits []*heldVisit
-	claims []*claim
+	visits visitList
 	// completeSince follows the latest visit that was removed.
 	completeSince time.Duration
+	// keys is nil until a trace names one. keyCompleteSince follows the latest removed visit that no entry of keys accounts for.
+	keys             map[uint32]*keyEntry
+	keyCompleteSince time.Duration
+	// recentEvents has the latest event of an arrive and of an outcome.
+	recentEvents [2]*event
 }
 
 // heldVisit is one passage of a packet with the compact mark.
 type heldVisit struct {
-	id   uint64
-	peer *heldPeer
-	pair *heldPair
+	id        uint64
+	peer      *heldPeer
+	pair      *heldPair
+	links     [linkCount]visitLink
+	queueTime time.Duration
+	// fingerprint is that in the record of the arrive.
+	fingerprint uint32
+	// isAwaited is set while the visit may be of a trace that requires keys, and has not named this one.
+	isAwaited bool
 	// records begins with the arrive.
 	records        []heldRecord
 	claimants      []claimant
@@ -74,7 +88,7 @@ type heldVisit struct {
 
 // heldRecord has the arguments of appendRecord. It keeps the flow counter of counted and the connection of request alive.
 type heldRecord struct {
-	event   unique.Handle[event]
+	event   *event
 	counted flowCount
 	packet  Packet
 	request requestState
@@ -84,6 +98,9 @@ type heldRecord struct {
 
 // unknownOutcome is the period of a call of DeclareUnknownOutcome.
 type unknownOutcome struct{ firstTime, lastTime time.Duration }
+
+// isClaimed reports whether a claim matches v.
+func (v *heldVisit) isClaimed() bool { return len(v.claimants) > 0 || v.isAwaited }
 
 func (v *heldVisit) getArrivalTime() time.Duration { return v.records[0].packet.Time }
 
@@ -108,77 +125,96 @@ func (p *heldPeer) findOrAddPair(key addressPair) *heldPair {
 	return p.pairs[key]
 }
 
-// addHeldVisit returns a visit without records for packet, with the traces that claim it. It returns nil if no trace does
-// and peerName has too many such visits.
+// shareEvent returns a pointer to an equal of logged, an event of a visit of pair.
+func (h *heldVisits) shareEvent(pair *heldPair, logged *event, isOutcome bool) *event {
+	recent := &pair.recentEvents[0]
+	if isOutcome {
+		recent = &pair.recentEvents[1]
+	}
+	if *recent != nil && **recent == *logged {
+		return *recent
+	}
+	if *recent = h.events[*logged]; *recent == nil {
+		if h.events == nil || len(h.events) == maxSharedEventCount {
+			h.events = map[event]*event{}
+		}
+		*recent = new(*logged)
+		h.events[*logged] = *recent
+	}
+	return *recent
+}
+
+// addHeldVisit returns a visit without records for packet, with the traces that claim it. It returns nil if no claim matches
+// and peerName has too many recent such visits.
 func (a *Agent) addHeldVisit(peerName string, packet *Packet) *heldVisit {
 	if a.closed {
 		return nil
 	}
-	h, key := &a.held, makeAddressPair(&packet.Flow)
-	added := &heldVisit{peer: a.findOrAddHeldPeer(peerName), records: make([]heldRecord, 0, 2)}
-	for _, peer := range [...]*heldPeer{added.peer, h.peers[anyPeer]} {
-		if peer == nil {
-			continue
-		}
-		if pair := peer.pairs[key]; pair != nil {
-			a.addClaimants(added, pair.claims, packet)
-		}
-		a.addClaimants(added, peer.prefixClaims, packet)
-	}
-	switch {
-	case len(added.claimants) > 0:
-		a.queueClaimedVisit(added)
-	case added.peer.unclaimedCount >= maxPeerVisitCount:
-		added.peer.completeSince = a.now() + 1
+	h, peer, now := &a.held, a.findOrAddHeldPeer(peerName), a.now()
+	var buffer [maxMatchedGroupCount]*claimGroup
+	groups := peer.claims.appendGroups(buffer[:0], packet)
+	if len(groups) == 0 && peer.unclaimed.count >= maxPeerVisitCount && peer.unclaimed.first.queueTime > now-claimedRetention {
+		peer.completeSince = now + 1
 		return nil
-	default:
-		a.queueUnclaimedVisit(added)
 	}
 	h.lastID++
-	added.id, added.pair = h.lastID, added.peer.findOrAddPair(key)
-	added.pair.visits, h.byID[added.id] = append(added.pair.visits, added), added
+	added := &heldVisit{id: h.lastID, peer: peer, pair: peer.findOrAddPair(makeAddressPair(&packet.Flow)), fingerprint: computeLoggedFingerprint(packet)}
+	added.records, h.byID[added.id] = make([]heldRecord, 0, 2), added
+	added.pair.visits.pushBack(added, pairLink)
+	for _, group := range groups {
+		a.addClaimants(added, group, now)
+	}
+	if added.pair.keys != nil {
+		a.addKeyClaimants(added)
+	}
+	switch {
+	case added.isAwaited:
+		a.queueVisit(added, &h.awaitedQueue)
+	case len(added.claimants) > 0:
+		a.queueVisit(added, &h.claimedQueue)
+	default:
+		a.queueVisit(added, &h.unclaimedQueue)
+	}
 	return added
 }
 
-func (a *Agent) queueClaimedVisit(added *heldVisit) {
-	if len(a.held.claimedQueue) == maxHeldVisitCount {
+// queueVisit moves held to the end of queue, whose oldest visit gives way if it is full.
+func (a *Agent) queueVisit(held *heldVisit, queue *visitList) {
+	h := &a.held
+	held.unlink(queueLink)
+	held.unlink(peerLink)
+	switch {
+	case queue == &h.claimedQueue && queue.count == maxHeldVisitCount:
 		a.expireClaimedVisit()
+	case queue == &h.unclaimedQueue && held.peer.unclaimed.count == maxPeerVisitCount:
+		a.removeHeldVisit(held.peer.unclaimed.first)
+	case queue == &h.unclaimedQueue && queue.count == maxHeldVisitCount, queue.count == maxAwaitedVisitCount:
+		a.removeHeldVisit(queue.first)
 	}
-	a.held.claimedQueue = append(a.held.claimedQueue, added)
-}
-
-func (a *Agent) queueUnclaimedVisit(added *heldVisit) {
-	if len(a.held.unclaimedQueue) == maxHeldVisitCount {
-		a.expireUnclaimedVisit()
+	if queue.pushBack(held, queueLink); queue == &h.unclaimedQueue {
+		held.peer.unclaimed.pushBack(held, peerLink)
 	}
-	added.peer.unclaimedCount++
-	a.held.unclaimedQueue = append(a.held.unclaimedQueue, added)
+	held.queueTime = a.now()
 }
 
 // expireClaimedVisit removes the oldest claimed visit. One without an outcome may still be in the switch, so it is held longer.
 func (a *Agent) expireClaimedVisit() {
-	oldest := popFirst(&a.held.claimedQueue)
-	if len(oldest.records) == 1 && oldest.peer.unclaimedCount < maxPeerVisitCount/2 {
-		a.queueUnclaimedVisit(oldest)
-		return
+	if oldest := a.held.claimedQueue.first; len(oldest.records) == 1 && oldest.peer.unclaimed.count < maxPeerVisitCount/2 {
+		a.queueVisit(oldest, &a.held.unclaimedQueue)
+	} else {
+		a.removeHeldVisit(oldest)
 	}
-	a.removeHeldVisit(oldest)
-}
-
-func (a *Agent) expireUnclaimedVisit() {
-	oldest := popFirst(&a.held.unclaimedQueue)
-	oldest.peer.unclaimedCount--
-	a.removeHeldVisit(oldest)
 }
 
 func (a *Agent) removeHeldVisit(removed *heldVisit) {
 	delete(a.held.byID, removed.id)
+	for linkIndex := range linkCount {
+		removed.unlink(linkIndex)
+	}
 	pair := removed.pair
-	pair.completeSince = max(pair.completeSince, removed.getArrivalTime()+1)
-	// Few visits precede the removed one, so they move and the later ones do not.
-	index := slices.Index(pair.visits, removed)
-	copy(pair.visits[1:], pair.visits[:index])
-	popFirst(&pair.visits)
+	if pair.completeSince = max(pair.completeSince, removed.getArrivalTime()+1); pair.keys != nil {
+		a.unindexVisit(removed)
+	}
 	for index := range removed.records {
 		if counter := removed.records[index].counted.counter; counter != nil {
 			a.releaseFlowCounter(counter)
@@ -192,23 +228,31 @@ func (a *Agent) removeHeldVisit(removed *heldVisit) {
 // sweepHeldVisits removes the visits that have outlived their retention, and the entries that no longer say anything.
 func (a *Agent) sweepHeldVisits() {
 	h, now := &a.held, a.now()
-	for len(h.claimedQueue) > 0 && h.claimedQueue[0].getArrivalTime() < now-claimedRetention {
+	for h.claimedQueue.count > 0 && h.claimedQueue.first.queueTime < now-claimedRetention {
 		a.expireClaimedVisit()
 		a.yield()
 	}
 	horizon := now - unclaimedRetention
-	for len(h.unclaimedQueue) > 0 && h.unclaimedQueue[0].getArrivalTime() < horizon {
-		a.expireUnclaimedVisit()
-		a.yield()
+	for _, queue := range [...]*visitList{&h.awaitedQueue, &h.unclaimedQueue} {
+		for queue.count > 0 && queue.first.queueTime < horizon {
+			a.removeHeldVisit(queue.first)
+			a.yield()
+		}
 	}
 	for name, peer := range h.peers {
-		for key, pair := range peer.pairs {
-			if len(pair.visits) == 0 && len(pair.claims) == 0 && pair.completeSince <= horizon {
-				delete(peer.pairs, key)
+		for addresses, pair := range peer.pairs {
+			for key := range pair.keys {
+				a.removeUnusedKey(pair, key, now-removedKeyRetention)
+				a.yield()
+			}
+			if pair.visits.count == 0 && len(pair.keys) == 0 {
+				if pair.keys = nil; pair.completeSince <= horizon {
+					delete(peer.pairs, addresses)
+				}
 			}
 			a.yield()
 		}
-		if len(peer.pairs) == 0 && len(peer.prefixClaims) == 0 && peer.completeSince <= horizon {
+		if len(peer.pairs) == 0 && len(peer.claims.groups) == 0 && peer.completeSince <= horizon {
 			delete(h.peers, name)
 		}
 	}

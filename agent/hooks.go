@@ -139,6 +139,9 @@ func (a *Agent) ArriveAsFragment(first Visit, packet *Packet) Visit {
 // ArriveFromTunnel is called for each packet from the switch peer, before anything can discard it.
 // encodedMark is the mark in its tunnel header, or nil.
 func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, packet *Packet) Visit {
+	if packet.ReceiveDelay >= receiveDelayThreshold {
+		a.noteReceiveDelay(packet.ReceiveDelay)
+	}
 	if encodedMark != nil {
 		return a.logTunnelArrival(peer, link, encodedMark, packet)
 	}
@@ -299,6 +302,7 @@ func (a *Agent) DiscardAtPort(visit Visit, portName string, drop *Drop, packet *
 func (a *Agent) CountReceiveDrops(count uint64) {
 	if count > 0 {
 		a.receiveDrops.addDrops(a.now(), count)
+		a.NoteReceiveBacklog(1)
 		a.CountDrops(&DroppedPackets{Drop: Drop{Reason: pb.DropReason_queue_full, Queue: pb.Queue_receive}, Count: count})
 	}
 }

@@ -56,11 +56,11 @@ type recordLog struct {
 	sizeBytes    int
 }
 
-// appendRecord numbers a record and then stores it, or declares it in a gap if a limit is reached.
-func (a *Agent) appendRecord(visit Visit, logged event, counted flowCount, packet *Packet) {
+// appendRecord numbers a record and then stores it, or declares it in a gap if a limit is reached. It returns the record as a departure.
+func (a *Agent) appendRecord(visit Visit, logged event, counted flowCount, packet *Packet) (stored departure, isStored bool) {
 	t := visit.trace
 	if t.removed.Load() || a.closed {
-		return
+		return stored, false
 	}
 	logged.hopIndex = visit.Mark().HopIndex
 	logged.fragmentOffset, logged.fragmentLength = packet.FragmentOffset, packet.FragmentLength
@@ -70,7 +70,7 @@ func (a *Agent) appendRecord(visit Visit, logged event, counted flowCount, packe
 	a.stats.RecordCount++
 	now := max(a.now(), t.minRecordTime)
 	isNewDeparture, recordFingerprint := false, a.fingerprintRecord(t, &logged, packet)
-	isStored := int(log.records.count) < a.config.MaxTraceRecordCount &&
+	isStored = int(log.records.count) < a.config.MaxTraceRecordCount &&
 		(!isNew || a.extendTables(t, logged, eventIndex, packet.Flow, flowIndex)) && a.reserveEntry(t)
 	if value := a.useFlowCounter(t, counted, logged.peer, packet, isStored, flowIndex); isStored {
 		log.records.append(wire.Record{
@@ -80,13 +80,15 @@ func (a *Agent) appendRecord(visit Visit, logged event, counted flowCount, packe
 		if logged.kind == pb.EventKind_arrive {
 			t.outline.noteArrival(cmp.Or(packet.Time, now))
 		}
-		isNewDeparture = t.outline.addDeparture(log, departure{uint32(eventIndex), uint32(flowIndex), visit.Mark().PacketID, packet.EchoIdentifier})
+		stored = departure{uint32(eventIndex), uint32(flowIndex), visit.Mark().PacketID, packet.EchoIdentifier}
+		isNewDeparture = visit.fields&unconfirmedField == 0 && t.outline.addDeparture(log, stored)
 	} else {
 		a.stats.DiscardedRecordCount++
 		log.extendGap(now, now, gapKind{})
 	}
 	log.nextSequence++
-	if logged.isDelivery() {
+	// Keys come in batches, so the deliveries that they replay show no gap in the flow.
+	if logged.isDelivery() && !t.claims.requiresKeys {
 		a.watchDelivery(t, now, visit.Mark().Flush)
 	}
 	if t.outline.add(&logged, visit.Mark()) {
@@ -98,6 +100,7 @@ func (a *Agent) appendRecord(visit Visit, logged event, counted flowCount, packe
 		}
 		subscription.scheduleFlush()
 	}
+	return stored, isStored
 }
 
 func (e *event) isAtPort() bool { return e.link == pb.Link_vm_port || e.link == pb.Link_external_port }

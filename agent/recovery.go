@@ -31,6 +31,7 @@ type endedEpoch struct {
 // and then as retainEndedEpochs does.
 func (a *Agent) recoverEpochs() {
 	var used []*chunk
+	a.hasPredecessor = !a.config.HasPermanentMemory
 	for _, segment := range a.chunks.memory.ListSegments() {
 		a.hasPredecessor = a.hasPredecessor || len(segment) > 0
 		used = append(used, a.chunks.addSegment(segment)...)

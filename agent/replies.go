@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -22,7 +23,20 @@ const (
 	maxIdleDuration = 30 * time.Second
 	// watchReviewInterval is how often an open sampler removes the watches that have expired.
 	watchReviewInterval = time.Second
+	// maxEarlyFollowerCount bounds the samplers with one followerKey that watch a delivery before their claim. A further one
+	// reports that it has missed replies.
+	maxEarlyFollowerCount = 64
 )
+
+// followerKey is the port and the addresses of the replies that a sampler waits for.
+type followerKey struct {
+	portName            string
+	source, destination netip.Addr
+}
+
+func (s *sampler) getFollowerKey() followerKey {
+	return followerKey{s.portName, s.selector.Source.Addr(), s.selector.Destination.Addr()}
+}
 
 // deliveryPort is a port for which marked packets of a trace have left.
 type deliveryPort struct {
@@ -134,9 +148,8 @@ func (a *Agent) followHeldDelivery(t *trace, portName string, record *heldRecord
 // connection. That reply comes sooner than a claim.
 func (a *Agent) watchUnclaimedDelivery(portName string, record *heldRecord) {
 	reversed := record.packet.Flow.Reverse()
-	for _, s := range a.openFollowers[portName] {
-		isUntranslated := s.selector.Source.IsSingleIP() && s.selector.Destination.IsSingleIP() && s.selector.Matches(&reversed)
-		if isUntranslated && len(s.trace.claims.list) == 0 {
+	for _, s := range a.openFollowers[followerKey{portName, reversed.Source, reversed.Destination}] {
+		if s.selector.Matches(&reversed) && len(s.trace.claims.list) == 0 {
 			record.watchers = append(record.watchers, s.follower.port)
 			a.watchConnection(s.follower.port, record.request)
 		}
@@ -290,11 +303,11 @@ func (a *Agent) openFollower(s *sampler, now time.Duration) {
 		return
 	}
 	port.sampler, f.port = s, port
-	if a.config.HasCompactMarks && len(a.openFollowers[port.name]) < maxRivalClaimCount {
+	if key := s.getFollowerKey(); a.config.HasCompactMarks && !hasPrefix(s.selector) && len(a.openFollowers[key]) < maxEarlyFollowerCount {
 		if a.openFollowers == nil {
-			a.openFollowers = map[string][]*sampler{}
+			a.openFollowers = map[followerKey][]*sampler{}
 		}
-		a.openFollowers[port.name] = append(a.openFollowers[port.name], s)
+		a.openFollowers[key] = append(a.openFollowers[key], s)
 	}
 	// A prefix of clients may include other VMs.
 	if !s.selector.IsExact() && s.selector.Destination.IsSingleIP() {
@@ -335,10 +348,11 @@ func (a *Agent) closeFollower(s *sampler) {
 			a.detachWatch(s, w)
 		}
 		port.sampler, s.follower.port = nil, nil
-		if others := slices.DeleteFunc(a.openFollowers[port.name], func(other *sampler) bool { return other == s }); len(others) > 0 {
-			a.openFollowers[port.name] = others
+		key := s.getFollowerKey()
+		if others := slices.DeleteFunc(a.openFollowers[key], func(other *sampler) bool { return other == s }); len(others) > 0 {
+			a.openFollowers[key] = others
 		} else {
-			delete(a.openFollowers, port.name)
+			delete(a.openFollowers, key)
 		}
 	}
 }

@@ -41,7 +41,8 @@ type samplerGroup struct {
 	wakeTime time.Duration
 	plan     burstPlan
 	// slot holds the group's matched count. It is nil while the group has no member.
-	slot *flowSlot[groupEntry]
+	// The alias groupEntry here crashes the type checker of Go 1.26.
+	slot *flowSlot[selectorEntry[samplerFilter, samplerGroup]]
 	// observedCount is the matched count at the latest offered packet. isBypassed is set if later ones may pass unseen.
 	observedCount             uint64
 	canBeBypassed, isBypassed bool

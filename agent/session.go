@@ -57,9 +57,9 @@ type portLookup struct {
 func (a *Agent) OpenSession(notify func()) *Session {
 	a.lock()
 	defer a.unlock()
-	a.stats.SessionCount++
 	session := &Session{agent: a, notify: notify, subscriptions: map[mark.Tag]*subscription{}, drainingReleases: map[mark.Tag]bool{}}
 	session.connectionClock.AddReading(a.now(), 0)
+	a.sessions = append(a.sessions, session)
 	return session
 }
 
@@ -72,7 +72,7 @@ func (s *Session) Close() {
 	}
 	s.closed = true
 	s.setHeartbeatInterval(0)
-	s.agent.stats.SessionCount--
+	s.agent.sessions = slices.DeleteFunc(s.agent.sessions, func(other *Session) bool { return other == s })
 	for _, subscription := range s.subscriptions {
 		subscription.cancel()
 		s.agent.yield()
@@ -149,7 +149,7 @@ func (s *Session) subscribe(request *pb.Subscribe, verified verifiedGrants, port
 		return
 	}
 	if current.driverID != request.GetDriverId() {
-		current.nextSequence = 0
+		current.nextSequence, current.keyStatus = 0, nil
 		if request.GetResumeEpoch() == t.epoch {
 			current.nextSequence = request.GetResumeSequence()
 		}
@@ -187,7 +187,7 @@ func (s *Session) subscribe(request *pb.Subscribe, verified verifiedGrants, port
 		a.applyCounter(t, counter, false)
 	}
 	a.applyDeliveryCounters(t, request.GetDeliveryCounters())
-	a.applyClaims(t, request)
+	a.applyClaims(current, request)
 	a.applyAddressChecks(t, request)
 	current.queueStatus()
 }

@@ -21,6 +21,9 @@ type subscription struct {
 	flushInterval     time.Duration
 	reportsDeliveries bool
 	reportsDepartures bool
+	// sendsKeys is set if the collector supports Subscribe.claimed_keys. keyStatus is that of the driver.
+	sendsKeys bool
+	keyStatus *pb.KeyStatus
 	// flushGroup and flushIndex are set while a flush is scheduled.
 	flushGroup   *flushGroup
 	flushIndex   int
@@ -92,6 +95,7 @@ func (s *subscription) takeStatus() *pb.HopStatus {
 		LacksFlowCounters: !a.config.HooksAllPackets && a.config.Offload == nil, HasPredecessor: a.hasPredecessor,
 	}
 	a.describeTrace(s.trace, status, now)
+	s.describeClaims(status)
 	status.EndedEpochs = a.describeEndedEpochs(s.trace.tag)
 	status.Deliveries, status.Departures = s.describeDepartures(s.trace.outline.deliveries), s.describeDepartures(s.trace.outline.departures)
 	return status

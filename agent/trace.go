@@ -229,7 +229,7 @@ func (a *Agent) describeTrace(t *trace, status *pb.HopStatus, now time.Duration)
 	}
 	t.outline.describe(status)
 	status.HasFingerprints, status.PendingRingCount = a.config.HasFingerprints, t.fingerprints.countPendingRings()
-	status.HasCompactMarks, status.Claims = a.config.HasCompactMarks, t.describeClaims()
+	status.HasCompactMarks = a.config.HasCompactMarks
 	status.SendsEchoes, status.AddressPeriods = a.config.EchoSender != nil, t.listAddressPeriods()
 	status.DeliveryGapCount, status.StatesReception = t.deliveryWatch.gapCount, true
 	// A damaged mark may be of t. Only a watermark tells, and the collector asks a switch without records for none.

@@ -11,6 +11,8 @@ const (
 	compactField = 1 << 26
 	// unclaimedField is set if no trace had claimed that visit when it began. Its mark may be false, so the counters of arrivals take it for unmarked.
 	unclaimedField = 1 << 27
+	// unconfirmedField is set for the record of a delivery that may be of another flow. Statuses do not list it.
+	unconfirmedField = 1 << 28
 )
 
 // Visit is one passage of a packet through the switch. The datapath keeps it with the packet, and with each copy or

@@ -57,6 +57,7 @@ func (a *Agent) finishWatermark(t *trace, watermark *pb.Watermark) {
 		return
 	}
 	a.declareLostOutcomes(t)
+	a.describeKeyRequirement(t, watermark)
 	watermark.RecordCount, watermark.AddressPeriods = t.log.nextSequence, t.listAddressPeriods()
 	a.receiveDrops.describeDrops(watermark, t.initialReceiveDropCount)
 	corruptMarksSince := max(t.startTime, a.startTime, a.now()-maxTraceAge)

@@ -77,8 +77,8 @@ func startDriver(e *Engine, trace *assignedTrace) *driver {
 		Plan: trace.plan, State: trace.state, Version: trace.version, DriverID: e.config.NewID() | 1, SubmitTime: trace.submitTime,
 		IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, GetAllowance: e.getAllowance, GetOutage: d.getOutage,
 		ListReachingCollectors: e.ListReachingCollectors, RecordLimit: e.config.RecordLimit, ServedPeriods: trace.servedPeriods,
-		ListFailoverGroup: e.listFailoverGroup,
-		CanReturnIDs:      func(grant *pb.Grant, count uint32) bool { return grants.canReturnIDs(trace, grant, count) },
+		ListFailoverGroup: e.listFailoverGroup, GetMarkRateDivisor: e.getMarkRateDivisor,
+		CanReturnIDs: func(grant *pb.Grant, count uint32) bool { return grants.canReturnIDs(trace, grant, count) },
 	})
 	d.timer = newTimer(d.wake)
 	d.setRunning(!trace.state.GetDecided())

@@ -119,6 +119,7 @@ type link struct {
 	unansweredCount int
 	answerTimeout   time.Duration
 	roundTrip       roundTrip
+	load            switchLoad
 
 	// timer reads the connection before a deadline is checked, in case it was the collector that was late.
 	timer *timer
@@ -226,6 +227,7 @@ func (l *link) receiveReports() {
 		l.failure = fmt.Errorf("connection lost: %w", err)
 	case len(l.input.Messages) > 0:
 		l.keepaliveTime = now + keepaliveTimeout + l.engine.getAllowance(l.switchID)
+		l.load.noteReports(now, l.input.Messages)
 		// A heartbeat does not show that requests arrive, so it answers none.
 		if l.input.Messages = slices.DeleteFunc(l.input.Messages, Reports.isHeartbeat); len(l.input.Messages) > 0 {
 			l.answerTime = now
@@ -262,6 +264,7 @@ func (l *link) dispatchReports() {
 		}
 	}
 	l.input = Input{}
+	l.applyLoad()
 	// Marking pauses in this iteration: each packet that meets a restarting hop can stay unproven.
 	l.reportFailure()
 	l.engine.loop.changedLinks.add(l)

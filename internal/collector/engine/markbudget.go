@@ -2,6 +2,7 @@ package engine
 
 import (
 	"container/list"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ const (
 // markBudgets has the switches at which a trace has a reservation or waits for one.
 type markBudgets struct {
 	switches map[string]*switchBudget
+	// share is the result of computeBudgetShare with which the waiting traces were last compared.
+	share float64
 	// released has the switches with waiting traces at which a reservation has ended.
 	released workList[*switchBudget]
 	// waitTimes has the time.Duration at which each waiting trace began to wait, the earliest first. waitCount and
@@ -158,6 +161,12 @@ func (e *Engine) endReservation(r *markReservation) {
 	case r == nil:
 	case !r.isGranted:
 		e.budgets.removeWait(r.waitEntry)
+		// Its entry would hold up the later traces of the switch until a reservation there ends.
+		for _, switchID := range r.switchIDs {
+			if b := e.budgets.switches[switchID]; b != nil && len(b.waiting) > 0 {
+				e.budgets.released.add(b)
+			}
+		}
 	case r.isCapped && r.driver.reservation == nil:
 		e.loop.setTimer(newTimer(func() { e.releaseRate(r) }), e.config.Now()+budgetPeriod)
 	default:
@@ -178,6 +187,12 @@ func (e *Engine) releaseRate(r *markReservation) {
 
 // resumeHeldTraces grants the waiting reservations for which there is room now. One that another switch blocks waits there next.
 func (e *Engine) resumeHeldTraces() {
+	if share := e.computeBudgetShare(); share != e.budgets.share {
+		e.budgets.share = share
+		for _, switchID := range slices.Sorted(maps.Keys(e.budgets.switches)) {
+			e.budgets.released.add(e.budgets.switches[switchID])
+		}
+	}
 	e.budgets.released.process(e.config.Now, func(*switchBudget) {}, func(b *switchBudget) {
 		for ; len(b.waiting) > 0; b.waiting[0], b.waiting = nil, b.waiting[1:] {
 			r := b.waiting[0]

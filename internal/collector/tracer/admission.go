@@ -72,7 +72,7 @@ func (t *Tracer) GetDemand() Demand {
 // isBlocked requires that a hop has sent all that it may. Otherwise traces whose records cannot come yet would be
 // admitted one after another, and their records would then all come at once.
 func (t *Tracer) isBlocked() bool {
-	return (t.phase != marking || t.now < t.watchedUntil || t.loss.signTime != unset || t.plan.GetWaitsForLoss()) && t.hasSession(func(s *session) bool {
+	return (t.phase != marking || t.now < t.watchedUntil || t.loss.signTime != unset || t.plan.GetWaitsForLoss() || t.compact.needsKeys) && t.hasSession(func(s *session) bool {
 		if s.epoch == nil {
 			return false
 		}

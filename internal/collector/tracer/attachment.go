@@ -135,7 +135,7 @@ func (t *Tracer) keepsCompactLeaves(hasReported func(*session) bool) bool {
 	}
 	// Beside a dead zone, the batch traces would keep their rules at every other hop for the whole period.
 	a.hasAllReports = !t.hasSession(func(s *session) bool {
-		hasOpenClaim := len(s.epoch.ListOpenClaims()) > 0 && s.release == nil
+		hasOpenClaim := s.epoch.HasOpenClaims() && s.release == nil
 		return (hasOpenClaim || s.isOnPath && !hasReported(s)) && (s.sharedOutage == 0 || !t.plan.GetIsBatch())
 	})
 	releaseTime := a.reportTime

@@ -9,12 +9,22 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+const (
+	// manyDepartureCount tuples at one hop, of both directions, suggest that the flow's connections are short.
+	manyDepartureCount = 5
+	// A hop copies up to visitsPerPacket visits for each packet of the cap, and minVisitCount more, before it requires keys.
+	// Fragments, loops and the marks of a second trace of the flow need more than one.
+	visitsPerPacket, minVisitCount = 4, 256
+)
+
 // compactLinks follows the links on which packets have the compact mark. Their receivers log them only for a claim.
 type compactLinks struct {
 	// isUsed is set once a status has listed such a departure, and hasNewStatus until the claims reflect the latest statuses.
 	isUsed, hasNewStatus bool
 	claimed              map[claimedDeparture]bool
 	check                deliveryCheck
+	// needsKeys is set once a hop waits for the keys of the trace's leaves, and hasManyConnections is as in pb.Subscribe.
+	needsKeys, hasManyConnections bool
 }
 
 // claimedDeparture is the compact departure with index in the statuses of sender.
@@ -50,11 +60,27 @@ func (t *Tracer) claimDepartures() {
 		if t.compact.hasNewStatus {
 			t.claimDeparturesOf(s)
 		}
+	}
+	for _, s := range t.sessions {
+		if s.epoch.RequiresKeys() || s.hasDelivered && t.plan.GetTraceReplies() && t.phase < attaching && s.epoch.HasSharedClaim() {
+			t.compact.needsKeys = true
+			t.log.ClaimKeys(s.epoch)
+		}
 		if s.epoch.HasStaleWatermark() {
 			s.requestWatermark(t.now, s.claimTime, false)
 		}
 	}
 	t.compact.hasNewStatus = false
+}
+
+// addClaims adds the claims and the keys that s has not confirmed to request.
+func (t *Tracer) addClaims(s *session, request *pb.Subscribe) {
+	request.MaxVisitCount = visitsPerPacket*t.plan.GetPacketCap() + minVisitCount
+	if s.epoch == nil || !t.compact.isUsed && !s.epoch.HasOpenClaims() {
+		return
+	}
+	request.ClaimEpoch, request.Claims, request.HasManyConnections = s.epoch.ID(), s.epoch.ListOpenClaims(), t.compact.hasManyConnections
+	request.ClaimedKeys, request.ClaimedKeyCount = t.log.ListOpenKeys(s.epoch)
 }
 
 func (t *Tracer) claimDeparturesOf(sender *session) {
@@ -64,6 +90,7 @@ func (t *Tracer) claimDeparturesOf(sender *session) {
 			continue
 		}
 		index++
+		t.compact.hasManyConnections = t.compact.hasManyConnections || index >= manyDepartureCount
 		key := claimedDeparture{sender.epoch, t.openSession(sender.findAddressHolder(departure.GetPeer())).epoch, index}
 		if key.sender == nil || key.receiver == nil || t.compact.claimed[key] {
 			continue

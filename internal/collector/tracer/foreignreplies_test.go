@@ -18,6 +18,11 @@ const ownNetwork, otherNetwork = 7, 8
 // traceReusedTuple traces a connection from s0 through the NAT s1 to s2. After 40 requests, the next user of its translated
 // tuple sends as many without a pause. finishReply gets the replies to those at the NAT, before it translates them.
 func traceReusedTuple(t *testing.T, finishReply func(n *network, index int, visit agent.Visit, reply *agent.Packet)) *network {
+	return traceTranslatedTuple(t, true, finishReply)
+}
+
+// traceTranslatedTuple is traceReusedTuple if isReused is set. Otherwise all requests are those of the traced connection.
+func traceTranslatedTuple(t *testing.T, isReused bool, finishReply func(n *network, index int, visit agent.Visit, reply *agent.Packet)) *network {
 	const requestCount, interval = 40, 110 * time.Millisecond
 	n, own := newNetwork(t, true), testTuple
 	own.SourcePort, own.Network = testTuple.SourcePort+1, ownNetwork
@@ -31,7 +36,7 @@ func traceReusedTuple(t *testing.T, finishReply func(n *network, index int, visi
 	for index := range 2 * requestCount {
 		n.AfterFunc(5*time.Second+time.Duration(index)*interval, func() {
 			var visit agent.Visit
-			if index < requestCount {
+			if index < requestCount || !isReused {
 				visit = sendToSwitch(client, nat, client.ArriveFromPort(0, &agent.Packet{Flow: own}), own)
 			}
 			server.LeaveToPort(sendToSwitch(nat, server, visit, translated), "server/eth0", pb.Link_vm_port, &agent.Packet{Flow: translated})
@@ -68,6 +73,9 @@ func TestRepliesToTheNextUserOfATupleSupportNoClaim(t *testing.T) {
 			n.switches[3].Discard(sendToSwitch(n.switches[1], n.switches[3], visit, overlapping), denial, &agent.Packet{Flow: overlapping})
 		},
 		"overlapping address, delivered": func(n *network, _ int, visit agent.Visit, _ *agent.Packet) { deliver(n, visit, overlapping) },
+		"all are denied before their translation": func(n *network, _ int, visit agent.Visit, reply *agent.Packet) {
+			n.switches[1].Discard(visit, denial, reply)
+		},
 		"half are denied before their translation": func(n *network, index int, visit agent.Visit, reply *agent.Packet) {
 			if index%2 == 0 {
 				n.switches[1].Discard(visit, denial, reply)
@@ -90,7 +98,7 @@ func TestLostRepliesOfATranslatedTupleKeepTheirSite(t *testing.T) {
 	own := testTuple.Reverse()
 	own.DestinationPort, own.Network = testTuple.SourcePort+1, ownNetwork
 	for _, isTranslated := range []bool{false, true} {
-		n := traceReusedTuple(t, func(n *network, _ int, visit agent.Visit, reply *agent.Packet) {
+		n := traceTranslatedTuple(t, isTranslated, func(n *network, _ int, visit agent.Visit, reply *agent.Packet) {
 			if isTranslated {
 				reply.Flow = own
 			}

@@ -36,6 +36,8 @@ type markBudget struct {
 	isHeld bool
 	// maxRate, unless it is 0, bounds the marks a second of all directions together.
 	maxRate float64
+	// rateDivisor, unless it is 0, divides the rate of each direction, because a switch of the path falls behind.
+	rateDivisor uint32
 	// firstMarkTime is when a mark was first seen, if hasSeenMark.
 	firstMarkTime time.Duration
 	hasSeenMark   bool
@@ -80,9 +82,24 @@ func (t *rateModel) countDirections() float64 {
 	return 1
 }
 
-// getBudgetRate returns the most marks a second that LimitRate leaves to one direction.
+// getReservedRate returns the most marks a second that LimitRate leaves to one direction.
+func (t *rateModel) getReservedRate() float64 {
+	return min(t.plan.GetMarksPerSecond(), cmp.Or(t.budget.maxRate, math.Inf(1))/t.countDirections())
+}
+
+// getBudgetRate returns the most marks a second that the switches of the path leave to one direction.
 func (t *rateModel) getBudgetRate() float64 {
-	return cmp.Or(t.budget.maxRate, math.Inf(1)) / t.countDirections()
+	return t.getReservedRate() / float64(max(t.budget.rateDivisor, 1))
+}
+
+// updateRateDivisor takes the highest divisor of the switches on the path. It applies to interactive traces too.
+func (t *rateModel) updateRateDivisor() {
+	t.budget.rateDivisor = 0
+	for _, s := range t.sessions {
+		if s.isOnPath && t.config.GetMarkRateDivisor != nil {
+			t.budget.rateDivisor = max(t.budget.rateDivisor, t.config.GetMarkRateDivisor(s.switchID))
+		}
+	}
 }
 
 // computeHeldLimit returns the mark limit while HoldMarking applies.
@@ -111,7 +128,7 @@ func (t *rateModel) updateMarkDemand() {
 			b.hasSeenMark, b.firstMarkTime = true, t.now
 		}
 	}
-	b.demand.MarksPerSecond = t.countDirections() * min(t.plan.GetMarksPerSecond(), t.getBudgetRate())
+	b.demand.MarksPerSecond = t.countDirections() * t.getReservedRate()
 	switch {
 	case t.loss.hasDelivery || t.loss.signTime != unset || b.hasSeenMark && t.now >= b.firstMarkTime+pathSearchTime:
 		b.demand.Knowledge = PathKnown

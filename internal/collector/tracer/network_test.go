@@ -190,7 +190,10 @@ func newNetwork(tb testing.TB, armAhead bool) *network {
 func (n *network) addSwitch(armAhead bool) *chainSwitch {
 	index := len(n.switches)
 	s := &chainSwitch{network: n, id: fmt.Sprint("s", index), armingDelay: armingDelay, recordDelay: time.Duration(200+10*index) * time.Millisecond}
-	s.Agent = agent.New(s.makeConfig(armAhead))
+	config := s.makeConfig(armAhead)
+	// It is the first agent of the switch.
+	config.HasPermanentMemory = true
+	s.Agent = agent.New(config)
 	n.switches = append(n.switches, s)
 	return s
 }

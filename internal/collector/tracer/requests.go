@@ -43,6 +43,8 @@ func (t *Tracer) getDesiredSubscription(s *session) subscription {
 		desired.flushInterval = s.sent.flushInterval
 	case t.phase == proving && (s.sent.flushInterval == timing.lateFlushInterval || t.analyzer.awaitsLateArrivals(s)):
 		desired.flushInterval = timing.lateFlushInterval
+	case t.compact.needsKeys:
+		desired.flushInterval = timing.lateFlushInterval
 	case t.now < t.watchedUntil:
 		desired.flushInterval = timing.watchedFlushInterval
 	case t.hasOrigin(t.isSparse):
@@ -117,7 +119,7 @@ func (t *Tracer) computeSubscribeTime(s *session) time.Duration {
 		return min(max(s.requests.statusTime, s.subscribeTime+s.allowance), t.computeRetryTime(s))
 	case s.isOnPath && !s.status.GetArmsAhead() && s.epoch != nil && s.statusCount < maxClockProbeCount && s.epoch.MeasureClockUncertainty() > timing.maxClockUncertainty:
 		return min(s.requests.statusTime, s.statusTime+timing.statusPollInterval)
-	case s.status.GetState() != pb.ArmState_armed || s.hasPendingCounter() || len(s.epoch.ListOpenClaims()) > 0 ||
+	case s.status.GetState() != pb.ArmState_armed || s.hasPendingCounter() || s.epoch.HasOpenClaims() ||
 		t.hasOrigin(func(o *origin) bool { return o.session == s && !o.isClosed && !o.isOpen() }):
 		return min(s.requests.statusTime, s.statusTime+timing.unsettledPollInterval)
 	case s.isOnPath:
@@ -186,10 +188,7 @@ func (t *Tracer) buildSubscribe(s *session) *pb.Subscribe {
 		request.FingerprintQueries, request.FingerprintScopes = s.epoch.ListOpenQueries(), s.ringScopes
 		request.AddressChecks = s.addressChecks
 	}
-	if s.epoch != nil {
-		if request.Claims = s.epoch.ListOpenClaims(); len(request.Claims) > 0 {
-			request.ClaimEpoch = s.epoch.ID()
-		}
+	if t.addClaims(s, request); s.epoch != nil {
 		request.ResumeEpoch = s.epoch.ID()
 		request.ResumeSequence, _ = s.epoch.FindFirstMissing()
 	}

@@ -39,6 +39,8 @@ type Config struct {
 	GetBacklogTime func(switchID string) time.Duration
 	// GetAllowance, if set, returns how much longer than usual switchID may take to answer, because answers are late.
 	GetAllowance func(switchID string) time.Duration
+	// GetMarkRateDivisor, if set, returns the current HopStatus.mark_rate_divisor of switchID, or 1.
+	GetMarkRateDivisor func(switchID string) uint32
 	// GetOutage, if set, returns for how long all attempts to reach switchID have failed, and whether it counts as down.
 	GetOutage func(switchID string) (duration time.Duration, isDown bool)
 	// ListReachingCollectors, if set, returns the collectors that switchID answers while some collector fails to reach it.
@@ -306,6 +308,7 @@ func (t *Tracer) isQuiet() bool {
 // drive takes the trace toward its verdict.
 func (t *Tracer) drive() {
 	t.noteStartDelay()
+	t.updateRateDivisor()
 	t.extendLeases()
 	t.nics.lookForNIC()
 	t.grants.stopIdleSiblings()

@@ -100,6 +100,8 @@ func NewInjector(config Config) *Injector {
 	if config.Agent.RecordMemory == nil {
 		config.Agent.RecordMemory = &agent.HeapMemory{}
 	}
+	// A loss of power clears the memory, but keeps its segments.
+	config.Agent.HasPermanentMemory = true
 	injector := &Injector{config: config}
 	injector.agentClock.Clock, injector.datapathClock.Clock = config.Clock, config.Clock
 	injector.plan.Store(&Plan{Baseline: config.Baseline, SwitchID: config.SwitchID})

@@ -80,7 +80,11 @@ func (l *Link) recordDelivery(delivered *envelope) {
 			return
 		}
 		if slices.ContainsFunc(message.GetClaims(), func(claim *pb.ClaimStatus) bool {
-			return claim.GetCompleteSince() > max(claim.GetSince(), message.GetArmedSince())
+			completeSince := claim.GetCompleteSince()
+			if message.GetRequiresKeys() {
+				completeSince = message.GetKeyStatus().GetCompleteSince()
+			}
+			return completeSince > max(claim.GetSince(), message.GetArmedSince())
 		}) {
 			l.injector.record(eventlog.TracerEvent{Kind: eventlog.ClaimIncomplete, Tag: event.Tag, Epoch: message.GetEpoch()})
 		}

@@ -68,6 +68,9 @@ func (q *receiveQueue) readInbox() {
 	if q.reportDrops(dropCount); list == nil {
 		return
 	}
+	if len(list.entries) >= receiveBatchSize {
+		q.owner.NoteReceiveBacklog(float64(len(list.bytes)) / float64(q.inbox.capacityBytes))
+	}
 	startOffset := 0
 	for _, entry := range list.entries {
 		q.forwardDatagram(entry.sender.id, list.bytes[startOffset:entry.endOffset], q.worker.fleet.clock.Now()-entry.arrivalTime)

@@ -131,16 +131,17 @@ func (q *receiveQueue) forwardDatagram(peer string, datagram []byte, receiveDela
 	q.owner.ReceiveFromTunnel(peer, datagram, receiveDelay)
 }
 
-// countDrops reports the datagrams that socket has discarded since the last call to the agent and the ledger.
+// countDrops reports the datagrams that socket has discarded since the last call to the agent and the ledger, and its backlog to the agent.
 func (q *receiveQueue) countDrops(socket *tunnelSocket) {
 	if !socket.hasReceived && !q.isStalled {
 		return
 	}
 	socket.hasReceived = false
 	memory, err := readSocketMemory(socket.descriptor)
-	if q.worker.fail(err); err != nil || memory[unix.SK_MEMINFO_DROPS] == socket.dropCount {
+	if q.worker.fail(err); err != nil {
 		return
 	}
+	q.owner.NoteReceiveBacklog(float64(memory[unix.SK_MEMINFO_RMEM_ALLOC]) / float64(memory[unix.SK_MEMINFO_RCVBUF]))
 	q.reportDrops(uint64(memory[unix.SK_MEMINFO_DROPS] - socket.dropCount))
 	socket.dropCount = memory[unix.SK_MEMINFO_DROPS]
 }

@@ -209,6 +209,16 @@ func (s *Switch) CountReceiveDrops(count uint64) {
 	}
 }
 
+// NoteReceiveBacklog tells the agent that share of a receive queue of the underlay is in use.
+func (s *Switch) NoteReceiveBacklog(share float64) {
+	s.mutex.Lock()
+	current := s.datapath
+	s.mutex.Unlock()
+	if current != nil {
+		current.agent.NoteReceiveBacklog(share)
+	}
+}
+
 // ReceiveDropCount returns the packets, marked or not, that the underlay's and the switch's receive queues discarded.
 func (s *Switch) ReceiveDropCount() uint64 {
 	s.mutex.Lock()

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"hash/fnv"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 // claimMargin starts a claim early, so that it still covers its first packet when the clock samples change.
 const claimMargin = int64(20 * time.Millisecond)
 
+// maxNarrowClaimCount keeps the claims at one epoch below agent.MaxClaimCount. Each further one covers a whole network.
+const maxNarrowClaimCount = 96
+
 // CompactDeparture is a packet that left with the compact mark.
 type CompactDeparture struct {
 	// Origin has marked the packet.
@@ -27,6 +31,8 @@ type CompactDeparture struct {
 	HopIndex uint32
 	// StartTime is not after the packet reached the sender, on the collector's clock.
 	StartTime int64
+	// fingerprint is set in a summary.
+	fingerprint uint32
 }
 
 // claim is a pb.Claim that the collector has asked for.
@@ -41,9 +47,10 @@ type claimState struct {
 	isSupported, hasStatus bool
 	requested              []claim
 	statuses               map[uint64]*pb.ClaimStatus
-	// recordCount is the highest of statuses.
+	keys                   keyState
+	// recordCount is the highest of statuses and of the confirmations of keys.
 	recordCount uint32
-	// revision rises with each change of requested.
+	// revision rises with each change of requested, and with new keys.
 	revision int
 }
 
@@ -60,7 +67,7 @@ func (e *Epoch) addClaimStatuses(status *pb.HopStatus) (hasChanged bool) {
 		}
 		c.statuses[confirmed.GetClaimId()], c.recordCount, hasChanged = confirmed, max(c.recordCount, confirmed.GetRecordCount()), true
 	}
-	return hasChanged
+	return e.addKeyStatus(status) || hasChanged
 }
 
 // RequestClaim makes sure that a claim at e covers departure, if e supports claims and its clock is known.
@@ -71,21 +78,31 @@ func (e *Epoch) requestClaim(departure *CompactDeparture) *pb.Claim {
 	if !c.isSupported || !e.clock.IsKnown() {
 		return nil
 	}
-	index := slices.IndexFunc(c.requested, func(known claim) bool { return known.covers(departure) })
-	if index < 0 {
-		index, c.requested = len(c.requested), append(c.requested, buildClaim(departure))
+	found := c.findClaim(departure)
+	if found == nil {
+		c.requested = append(c.requested, buildClaim(departure, c.keys.isAccepted && len(c.requested) >= maxNarrowClaimCount))
+		found = &c.requested[len(c.requested)-1]
 	}
-	found := &c.requested[index]
 	if since := e.clock.FindTimeBefore(departure.StartTime); since < found.message.GetSince() {
 		// A request that has the earlier message may not have been sent yet.
 		earlier := found.message
 		found.message = &pb.Claim{
 			ClaimId: earlier.GetClaimId(), Peer: earlier.GetPeer(), Flow: earlier.GetFlow(), HopIndex: earlier.GetHopIndex(), PacketId: earlier.GetPacketId(),
-			Since: since - claimMargin,
+			Since: since - claimMargin, IsShared: earlier.GetIsShared(),
 		}
 		c.revision++
 	}
 	return found.message
+}
+
+// findClaim returns the first requested claim that covers departure, or nil.
+func (c *claimState) findClaim(departure *CompactDeparture) *claim {
+	for index := range c.requested {
+		if c.requested[index].covers(departure) {
+			return &c.requested[index]
+		}
+	}
+	return nil
 }
 
 // covers takes a flow without ports for that of a later fragment, which the agent matches by its addresses.
@@ -98,21 +115,35 @@ func (c *claim) covers(departure *CompactDeparture) bool {
 }
 
 // buildClaim returns a claim that covers no time yet. Like a counter, it also covers the later connections of a wildcard.
-func buildClaim(departure *CompactDeparture) claim {
+// With isWide it covers all addresses and ports.
+func buildClaim(departure *CompactDeparture, isWide bool) claim {
 	tuple, _ := BuildCounter(departure.Origin, departure.Flow)
 	selector := tuple.Selector()
 	if prefixFlow, _ := BuildPrefixCounter(departure.Origin, departure.Flow); prefixFlow != nil {
 		// The message was made from a selector.
 		selector, _ = flow.SelectorFromProto(prefixFlow.GetFlow())
 	}
+	if isWide {
+		anyAddress := netip.PrefixFrom(tuple.Source, 0).Masked()
+		selector = flow.Selector{Source: anyAddress, Destination: anyAddress, Protocol: tuple.Protocol}
+	}
 	message := &pb.Claim{
-		Peer: departure.SenderID, Flow: &pb.NetworkFlow{Network: tuple.Network, Flow: selector.Proto()},
+		Peer: departure.SenderID, Flow: &pb.NetworkFlow{Network: tuple.Network, Flow: selector.Proto()}, IsShared: isSharedSelector(departure.Origin, selector),
 		HopIndex: departure.HopIndex + 1, PacketId: departure.PacketID, Since: fact.DistantFuture,
 	}
 	hash := fnv.New64a()
 	hash.Write([]byte(departure.SenderID + " " + selector.String()))
 	message.ClaimId = hash.Sum64() + uint64(tuple.Network)
 	return claim{message, selector}
+}
+
+// isSharedSelector reports whether selector, which matches requests of origin at some hop, can also match those of another client.
+func isSharedSelector(origin *pb.Origin, selector flow.Selector) bool {
+	if origin.GetDirection() != pb.Direction_forward || selector.IsExact() && selector.HasPorts() {
+		return false
+	}
+	own, err := flow.SelectorFromProto(origin.GetSelector())
+	return err != nil || !selector.Source.IsSingleIP() || selector.Source != own.Source
 }
 
 func (c *claimState) isConfirmed(message *pb.Claim) bool {
@@ -220,6 +251,7 @@ func (s *summarizer) describeCompactLeave(mark passage) (departure CompactDepart
 	return CompactDeparture{
 		Origin: s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), SenderID: s.getLoggingSwitchID(mark.from),
 		Flow: s.log.tuples[mark.from.flowIndex], PacketID: uint32(mark.packetID), HopIndex: event.GetHopIndex(), StartTime: s.findVisitStart(mark),
+		fingerprint: mark.from.fingerprint,
 	}, true
 }
 
@@ -247,21 +279,34 @@ func (s *summarizer) checkClaim(hop *pb.HopEvidence, departure *CompactDeparture
 			continue
 		}
 		message := epoch.requestClaim(departure)
-		status := c.statuses[message.GetClaimId()]
-		isCovered := message != nil && status != nil && epoch.clock.Latest(status.GetCompleteSince()) <= departure.StartTime
+		completeSince, recordCount, isConfirmed := c.findCoverage(message, departure)
+		isCovered := completeSince != fact.DistantFuture && epoch.clock.Latest(completeSince) <= departure.StartTime
 		switch {
 		case !epoch.facts.GetConfirmed() || epoch.clock.Latest(epoch.facts.GetArmedSince()) > departure.StartTime:
 			// The epoch was not armed for departure, which the proof checks by itself.
-		case isCovered && status.GetRecordCount() <= epoch.Watermark().GetRecordCount():
+		case isCovered && recordCount <= epoch.Watermark().GetRecordCount():
 		case c.hasStatus && !c.isSupported:
 			return pb.MarkCheck_compact_mark_unread
-		case isCurrent && (isCovered || !c.isConfirmed(message)):
+		case isCurrent && (isCovered || !isConfirmed):
 			check = pb.MarkCheck_claim_awaited
 		default:
 			return pb.MarkCheck_claim_incomplete
 		}
 	}
 	return check
+}
+
+// findCoverage returns the fields of the status that confirms departure, which has the claim message or nil.
+// Without one, completeSince is fact.DistantFuture. isConfirmed is clear while a later status may cover more.
+func (c *claimState) findCoverage(message *pb.Claim, departure *CompactDeparture) (completeSince int64, recordCount uint32, isConfirmed bool) {
+	if c.keys.isRequired {
+		if status := c.keys.findConfirmation(departure); status != nil {
+			return status.GetCompleteSince(), status.GetRecordCount(), true
+		}
+	} else if status := c.statuses[message.GetClaimId()]; message != nil && status != nil {
+		return status.GetCompleteSince(), status.GetRecordCount(), c.isConfirmed(message)
+	}
+	return fact.DistantFuture, 0, false
 }
 
 // doubtUnclaimedStandbys withdraws the loss of each mark of link that another switch may have got without logging it. One that

@@ -160,6 +160,7 @@ func (w watermarkPosition) applyTo(gap *pb.Gap) {
 }
 
 func (e *Epoch) addWatermark(received *pb.Watermark) {
+	e.claims.keys.isRequired = e.claims.keys.isRequired || received.GetRequiresKeys()
 	position := watermarkPosition{received.GetTime(), received.GetRecordCount()}
 	for _, gap := range e.facts.GetGaps() {
 		position.applyTo(gap)

@@ -205,7 +205,9 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord, leaves []*compactLea
 		lead, lag := leaveTime.end-earliest, arrival.end-leaveTime.start
 		isInWindow := l.epochs[leave.epochIndex].clock.IsKnown() && lead <= maxJoinLead && lag <= maxJoinLag
 		isOtherTurn := hopCount == 1 && leave.hopLimit != arrive.hopLimit && leave.hopLimit != 0 && arrive.hopLimit != 0
-		if distance := max(lead, lag); !isOtherTurn && (isInWindow || l.join.isDecided) && (!isJoined || distance < minDistance) {
+		// Among equal packets, a further arrival that is not prompt may be any later one with a false mark. No summary follows that could tell.
+		isSurplus := l.join.isDecided && leave.hasArrival && (len(leaves) > 1 || leave.hasDuplicate) && !isPrompt(leaveTime, arrival)
+		if distance := max(lead, lag); !isOtherTurn && !isSurplus && (isInWindow || l.join.isDecided) && (!isJoined || distance < minDistance) {
 			nearest, nearestTime, minDistance, isJoined = leave, leaveTime, distance, true
 		}
 	}
@@ -215,6 +217,7 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord, leaves []*compactLea
 		if epoch.visits.joined == nil {
 			epoch.visits.joined = make(map[mark.PacketID]joinedVisit, len(epoch.visits.unjoined)/2)
 		}
+		nearest.hasDuplicate = nearest.hasArrival
 		epoch.visits.joined[arrive.packetID], nearest.hasArrival = visit, nearest.hasArrival || hopCount == 1
 	}
 	return visit, isJoined

@@ -19,12 +19,12 @@ type linkKey struct {
 type compactLeave struct {
 	time int64
 	// previousNumber is 1 more than the index of the previous leave with the same chainKey, or 0.
-	previousNumber                    uint32
+	previousNumber, fingerprint       uint32
 	epochIndex, eventIndex, flowIndex uint16
 	packetID                          mark.PacketID
 	hopLimit                          uint8
-	// hasArrival is set once a visit of the next hop has joined it.
-	hasArrival bool
+	// hasArrival is set once a visit of the next hop has joined it, and hasDuplicate once a second has.
+	hasArrival, hasDuplicate bool
 }
 
 // chainKey is the part of a linkKey by which leaves are indexed.
@@ -68,7 +68,7 @@ func (l *Log) addCompactLeave(epoch *Epoch, leave *storedRecord, remainingCount 
 	}
 	x.list = append(slices.Grow(x.list, remainingCount), compactLeave{
 		time: leave.time, previousNumber: previousNumber, epochIndex: epoch.index, eventIndex: leave.eventIndex, flowIndex: leave.flowIndex, packetID: leave.packetID,
-		hopLimit: leave.hopLimit,
+		hopLimit: leave.hopLimit, fingerprint: leave.fingerprint,
 	})
 	x.lastNumbers[key] = uint32(len(x.list))
 }

@@ -163,7 +163,8 @@ func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime time
 		ReplyTime: status.GetReplyTime(), ResponseTime: int64(responseTime),
 	}
 	epoch.addClockSample(sample)
-	epoch.hasFingerprints, epoch.hasPredecessor = status.GetHasFingerprints(), status.GetHasPredecessor()
+	// An agent of 0.4.0, which accepts no keys, reports no predecessor if its record file is new.
+	epoch.hasFingerprints, epoch.hasPredecessor = status.GetHasFingerprints(), status.GetHasPredecessor() || status.GetHasCompactMarks() && !status.GetAcceptsClaimedKeys()
 	epoch.facts.AgentStartTime, epoch.facts.DatapathUptime = status.GetAgentStartTime(), status.GetDatapathUptime()
 	epoch.facts.HasLossSign = epoch.facts.GetHasLossSign() || status.GetSuspectsLoss() || status.GetDeliveryGapCount() > 0
 	if status.GetState() == pb.ArmState_armed {

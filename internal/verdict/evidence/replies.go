@@ -174,15 +174,20 @@ func (s *summarizer) excludeForeignReplies() {
 		// A selector without ports also matches the flows that the server starts.
 		lacksRequest = lacksRequest || !origin.GetFollowsDeliveries() && first.Protocol.HasPorts() && !s.log.traits[records[len(records)-1].eventIndex].isDelivery &&
 			origin.GetSelector().GetSourcePort() == 0 && origin.GetSelector().GetDestinationPort() == 0 && !own.services[netip.AddrPortFrom(first.Source, first.SourcePort)]
-		if lacksRequest || isDecided && (hasOtherClient || hasOtherServer) {
+		// Behind the compact mark, a hop may have followed a delivery of another trace's packet.
+		lacksOwnRequest := origin.GetFollowsDeliveries() && s.log.HasCompactRecords() && !own.hasClient(first)
+		if lacksRequest || lacksOwnRequest || isDecided && (hasOtherClient || hasOtherServer) {
 			excludedIDs = append(excludedIDs, packetID)
 		}
-		if isDecided && hasOtherClient {
+		if lacksOwnRequest || isDecided && hasOtherClient {
 			reusedIDs[packetID] = true
 		}
 	}
 	var foreignIDs packetset.Set
 	excludedIDs = append(excludedIDs, s.listAmbiguousReplies(reusedIDs)...)
+	for _, packetID := range s.listRepliesToLostTuples(replyIDs) {
+		excludedIDs, reusedIDs[packetID] = append(excludedIDs, packetID), true
+	}
 	for _, packetID := range excludedIDs {
 		if records := s.packets[packetID]; len(reusedIDs) > 0 && records != nil {
 			s.log.noteForeignPacket(packetID, records[0].flowIndex)

@@ -104,3 +104,59 @@ func (s *summarizer) listAmbiguousReplies(reusedIDs map[int]bool) (packetIDs []i
 	}
 	return packetIDs
 }
+
+// markedRequest is the first record and the delivery of a marked request.
+type markedRequest struct{ entry, delivery *record }
+
+// listRepliesToLostTuples returns those of replyIDs that ended before their translation, and followed the last marked request of a
+// tuple which its connection has lost.
+func (s *summarizer) listRepliesToLostTuples(replyIDs []int) (packetIDs []int) {
+	undecidedIDs := slices.DeleteFunc(slices.Clone(replyIDs), func(packetID int) bool {
+		return s.isClientTranslated(s.packets[packetID]) || s.isDeliveredToClient(s.packets[packetID])
+	})
+	if len(undecidedIDs) == 0 {
+		return nil
+	}
+	// Both have the last request with a translated source: by its reversed tuple at the server, and by its tuple at the client.
+	lastByReply, lastByConnection := map[flow.Selector]markedRequest{}, map[uint16]markedRequest{}
+	for packetID, grant := range s.listPackets {
+		records := s.packets[packetID]
+		request := markedRequest{&records[0], &records[len(records)-1]}
+		sent, delivered := &s.log.tuples[request.entry.flowIndex], &s.log.tuples[request.delivery.flowIndex]
+		traits := s.log.traits[request.delivery.eventIndex]
+		if s.getOrigin(grant).GetDirection() == pb.Direction_forward && traits.isDelivery && traits.fragmentOffset == 0 && !hasEqualSource(sent, delivered) {
+			lastByReply[delivered.Reverse().Selector()], lastByConnection[request.entry.flowIndex] = request, request
+		}
+	}
+	return slices.DeleteFunc(undecidedIDs, func(packetID int) bool {
+		reply := &s.packets[packetID][0]
+		last, isTranslated := lastByReply[s.log.tuples[reply.flowIndex].Selector()]
+		if !isTranslated || last.delivery.epochIndex != reply.epochIndex || reply.time < last.delivery.time {
+			return true
+		}
+		current := lastByConnection[last.entry.flowIndex]
+		return hasEqualSource(&s.log.tuples[current.delivery.flowIndex], &s.log.tuples[last.delivery.flowIndex]) && !s.hasForeignRequests(last, reply)
+	})
+}
+
+func hasEqualSource(left, right *flow.Tuple) bool {
+	return left.Source == right.Source && left.SourcePort == right.SourcePort
+}
+
+// hasForeignRequests reports whether more packets were delivered with the tuple of last, after it, than its connection has sent.
+func (s *summarizer) hasForeignRequests(last markedRequest, reply *record) bool {
+	if last.entry.counterNumber == 0 || last.delivery.counterNumber == 0 {
+		return false
+	}
+	entryReadings := s.log.counters.get(last.entry.counterNumber).readings
+	if len(entryReadings) == 0 {
+		return false
+	}
+	sent := entryReadings[len(entryReadings)-1]
+	sentCount, sentTime := subtractCounts(sent.count, last.entry.flowCount), s.getClock(last.entry).Earliest(sent.time)
+	// A connection that has sent nothing until the reply needs no reading that is later than the server's.
+	isIdle := sentCount == 0 && sentTime >= s.getClock(reply).Latest(reply.time)
+	return slices.ContainsFunc(s.log.counters.get(last.delivery.counterNumber).readings, func(delivered reading) bool {
+		return (isIdle || s.getClock(last.delivery).Latest(delivered.readTime) <= sentTime) && subtractCounts(delivered.count, last.delivery.flowCount) > sentCount
+	})
+}

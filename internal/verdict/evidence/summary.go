@@ -181,7 +181,7 @@ func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
 		if watermark := facts.GetWatermark(); watermark != nil {
 			watermark.Counters, watermark.FlowReadings, watermark.CorruptMarksSince, watermark.ReadTime = nil, nil, nil, 0
 			watermark.HopReadings = nil
-			watermark.FingerprintAnswers = nil
+			watermark.FingerprintAnswers, watermark.RequiresKeys = nil, false
 			if len(sealed.GetSentTunnels()) == 0 {
 				watermark.Reception = nil
 			}

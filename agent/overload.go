@@ -1,0 +1,128 @@
+package agent
+
+import (
+	"sync/atomic"
+	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// A marked packet costs a switch several times as much as another. A switch that falls behind therefore tells all collectors to
+// divide the rates of the traces through it, before its receive queue is full. See journal/overloaded-switches.md.
+
+const (
+	// A receive queue shows a backlog from minBacklogShare of its capacity on, and a severe one from minSevereShare on.
+	minBacklogShare, minSevereShare = 0.125, 0.5
+	// So does a Packet.ReceiveDelay in which the switch logs minDelayedRecordCount records.
+	minDelayedRecordCount = 1024
+	// Below minLoadRecordRate records a second, marks are not the cause of a backlog, and fewer would only withhold its verdicts.
+	minLoadRecordRate = 500
+	// loadCheckInterval separates two checks while there is a backlog or a divisor.
+	loadCheckInterval = 50 * time.Millisecond
+	// A higher divisor takes effect within divisorSettlingTime. It is repeated every divisorRepeatInterval, for new sessions.
+	divisorSettlingTime, divisorRepeatInterval = 250 * time.Millisecond, time.Second
+	maxMarkRateDivisor                         = 64
+	// The divisor is halved after a time without a backlog, which doubles whenever that brings the backlog back.
+	minRecoveryTime, maxRecoveryTime = 2 * time.Second, 16 * time.Second
+)
+
+// backlogLevel is how full a receive queue has been.
+type backlogLevel = int32
+
+const (
+	noBacklog backlogLevel = iota
+	moderateBacklog
+	severeBacklog
+)
+
+// loadMonitor derives HopStatus.mark_rate_divisor.
+type loadMonitor struct {
+	// The hooks write these without the mutex. level and receiveDelay are the highest since the latest check.
+	isChecking   atomic.Bool
+	level        atomic.Int32
+	receiveDelay atomic.Int64
+
+	// The agent had logged recordCount records at checkTime.
+	checkTime   time.Duration
+	recordCount uint64
+	// The divisor is 1 shifted left by divisorExponent. hasRecovered is set if its latest change, at changeTime, lowered it.
+	divisorExponent                                 int
+	hasRecovered                                    bool
+	changeTime, sendTime, backlogTime, recoveryTime time.Duration
+}
+
+// NoteReceiveBacklog reports that share, from 0 to 1, of a receive queue of the switch is in use. A datapath that calls the hooks
+// on its forwarding threads should call it whenever a read leaves packets in a queue. Otherwise the agent slows the marking only by
+// Packet.ReceiveDelay and CountReceiveDrops, which can be too late. It never waits.
+func (a *Agent) NoteReceiveBacklog(share float64) {
+	switch m := &a.load; {
+	case share >= minSevereShare:
+		m.level.Store(severeBacklog)
+	case share >= minBacklogShare:
+		m.level.CompareAndSwap(noBacklog, moderateBacklog)
+	default:
+		return
+	}
+	a.startLoadChecks()
+}
+
+// noteReceiveDelay takes a Packet.ReceiveDelay. It never waits.
+func (a *Agent) noteReceiveDelay(delay time.Duration) {
+	if delay > time.Duration(a.load.receiveDelay.Load()) {
+		a.load.receiveDelay.Store(int64(delay))
+		a.startLoadChecks()
+	}
+}
+
+func (a *Agent) startLoadChecks() {
+	if m := &a.load; !m.isChecking.Load() && m.isChecking.CompareAndSwap(false, true) {
+		a.schedule(0, func() {
+			m.checkTime, m.recordCount = a.now(), a.stats.RecordCount
+			a.schedule(loadCheckInterval, a.checkLoad)
+		})
+	}
+}
+
+// checkLoad adjusts the divisor to the time since the latest check.
+func (a *Agent) checkLoad() {
+	m, now := &a.load, a.now()
+	recordRate := float64(a.stats.RecordCount-m.recordCount) / max(now-m.checkTime, loadCheckInterval).Seconds()
+	level, delay := m.level.Swap(noBacklog), time.Duration(m.receiveDelay.Swap(0))
+	if m.checkTime, m.recordCount = now, a.stats.RecordCount; recordRate*delay.Seconds() >= minDelayedRecordCount {
+		level = max(level, moderateBacklog)
+	}
+	previousExponent := m.divisorExponent
+	if m.adjustDivisor(now, level, recordRate); m.divisorExponent != previousExponent || m.divisorExponent > 0 && now >= m.sendTime+divisorRepeatInterval {
+		m.sendTime = now
+		for _, s := range a.sessions {
+			s.queueRefusal(&pb.HopStatus{MarkRateDivisor: 1 << m.divisorExponent})
+		}
+	}
+	if m.divisorExponent > 0 || level != noBacklog || delay > 0 {
+		a.schedule(loadCheckInterval, a.checkLoad)
+	} else {
+		m.isChecking.Store(false)
+	}
+}
+
+func (m *loadMonitor) adjustDivisor(now time.Duration, level backlogLevel, recordRate float64) {
+	switch {
+	case level != noBacklog && recordRate >= minLoadRecordRate:
+		isRelapse := m.hasRecovered && now < m.changeTime+m.recoveryTime
+		if m.backlogTime = now; m.divisorExponent > 0 && !m.hasRecovered && now < m.changeTime+divisorSettlingTime {
+			return
+		}
+		if isRelapse {
+			m.recoveryTime = min(2*m.recoveryTime, maxRecoveryTime)
+		} else if m.divisorExponent == 0 {
+			m.recoveryTime = minRecoveryTime
+		}
+		for step := int32(0); step < level && 1<<m.divisorExponent < maxMarkRateDivisor; step++ {
+			m.divisorExponent++
+		}
+		m.changeTime, m.hasRecovered = now, false
+	case m.divisorExponent > 0 && now >= max(m.backlogTime, m.changeTime)+m.recoveryTime:
+		m.divisorExponent--
+		m.changeTime, m.hasRecovered = now, true
+	}
+}
