@@ -154,7 +154,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 	d.refreshLimitations(topologyError)
 	d.registerMetrics(process.Registry)
 	agentConfig := agent.Config{
-		Datapath: d, Offload: d, DefersHooks: true, CountsPrefixes: true, MatchesAnyProtocol: true, AcceptsProbeProtocol: true, HasFingerprints: true, FingerprintRings: d,
+		Datapath: d, Offload: d, DefersHooks: true, CountsPrefixes: true, CountsDeliveries: true, MatchesAnyProtocol: true, AcceptsProbeProtocol: true, HasFingerprints: true, FingerprintRings: d,
 		HasCompactMarks: true, Clock: d.clock, DatapathUptime: d.clock.Now(),
 	}
 	if err := d.startDropHistory(ctx, &agentConfig); err != nil {

@@ -122,6 +122,11 @@ func (a assembler) setMaskedTuple(key, event, mask bpf.Memory) {
 	}
 }
 
+// countDelivery is countOnTunnel for a packet that a port has accepted. A datagram counts at its first fragment, as in a sampler.
+func (a assembler) countDelivery(event bpf.Memory) {
+	a.If(bpf.All(event.Field("PortIndex").IsNot(0), event.Field("FragmentOffset").Is(0)), func() { a.countOnTunnel(event) })
+}
+
 // countOnTunnel adds the packet to the counters that collectors have requested: those of its tuple, of its tuple without
 // either port or both, and of its prefixes.
 func (a assembler) countOnTunnel(event bpf.Memory) {

@@ -88,6 +88,7 @@ func (a assembler) buildTransmitStart() {
 			event := a.readLeavingPacket(device, elsewhere)
 			a.Block(func(plain bpf.Label) {
 				a.JumpIf(plain, bpf.LookupNumber[uint32](a.Builder, a.tables.interfaces, event.Field("InterfaceIndex"), plain).IsNot(int32(StackedPort)))
+				a.countDelivery(event)
 				a.startTransmission(stackedTransmission, event)
 				a.Jump(done)
 			})
@@ -154,6 +155,7 @@ func (a assembler) buildTransmitEnd() {
 		})
 		event := a.takeTransmission(plainTransmission, done)
 		a.JumpIf(done, isRefused)
+		a.countDelivery(event)
 		a.If(event.Field("PortIndex").Is(0), func() {
 			// A receiver that claims the flow does not count an unmarked packet whose own TTL is that of a compact mark.
 			a.If(bpf.Any(bpf.Not(mayArriveAsCompact(event)), event.Field("HasCompactMark").IsNot(0)), func() { a.countOnTunnel(event) })
