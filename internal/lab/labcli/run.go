@@ -24,7 +24,7 @@ type runFlags struct {
 	reportPath, historyPath, attachDirectory string
 	omittedGroup, baselinePath, excerptPath  string
 	startAfter                               time.Duration
-	operatorFaults                           bool
+	operatorFaults, hasSparseMarks           bool
 }
 
 func newRunCommand() *cobra.Command {
@@ -46,7 +46,8 @@ func newRunCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.attachDirectory, "attach", "", "use the running nodes of this directory, which prepare wrote, instead of starting any")
 	command.Flags().BoolVar(&flags.operatorFaults, "operator-faults", false, "with --attach, print the faults of controllers and collectors for the operator to apply")
 	command.Flags().StringVar(&flags.omittedGroup, "omit-group", "", "leave out the flows of this report group, and keep all else as the seed draws it")
-	command.Flags().StringVar(&flags.baselinePath, "baseline", "", "compare the scenario's relative targets with this report of an earlier run")
+	command.Flags().StringVar(&flags.baselinePath, "baseline", "", "compare the scenario's relative targets with this report of an earlier run; if that had --sparse-marks, charge further loss in sockets to tracing")
+	command.Flags().BoolVar(&flags.hasSparseMarks, "sparse-marks", false, "give each trace at most 4 marks, to measure what the flows lose without the load of tracing")
 	command.MarkFlagsMutuallyExclusive("attach", "hoptrace-binary")
 	return command
 }
@@ -68,6 +69,9 @@ func (f *runFlags) run(command *cobra.Command, path string) error {
 		return err
 	}
 	options.OmittedGroup, options.Baseline = f.omittedGroup, baseline
+	if options.HasSparseMarks = f.hasSparseMarks; f.hasSparseMarks {
+		options.Scenario.UseSparseMarks()
+	}
 	options.AttachDirectory, options.OperatorFaults = f.attachDirectory, f.operatorFaults
 	options.KeepsLedger, options.BuildsExcerpt = f.historyPath != "", f.excerptPath != ""
 	if f.startAfter != 0 {

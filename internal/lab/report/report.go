@@ -68,6 +68,8 @@ type Work struct {
 	PeakLateRecordCount         int            `json:"peak_late_record_count"`
 	BusiestSwitchID             string         `json:"busiest_switch_id"`
 	BusiestSwitchMarksPerSecond int            `json:"busiest_switch_marks_per_second"`
+	SocketDropCount             int            `json:"socket_drop_count"`
+	SparsePacketCap             int            `json:"sparse_packet_cap"`
 	SwitchCount                 int            `json:"switch_count"`
 	VMCount                     int            `json:"vm_count"`
 	ProcessCount                int            `json:"process_count"`

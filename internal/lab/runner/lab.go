@@ -64,6 +64,8 @@ type Options struct {
 	OmittedGroup string
 	// Baseline, unless it is nil, is the report with which relative targets compare.
 	Baseline report.Values
+	// HasSparseMarks reports that Scenario has had UseSparseMarks.
+	HasSparseMarks bool
 	// IsInteractive prepares for faults that the scenario does not list.
 	IsInteractive bool
 	// Progress receives one line for each step.

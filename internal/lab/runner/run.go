@@ -12,6 +12,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet"
 	"github.com/curiocloud/hoptrace/internal/lab/report"
+	"github.com/curiocloud/hoptrace/internal/lab/scenario"
 	"github.com/curiocloud/hoptrace/internal/lab/switchhost"
 	"github.com/curiocloud/hoptrace/internal/lab/topology"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -72,7 +73,11 @@ func (l *Lab) finishRun(result *Result, err error) (*Result, error) {
 			return nil, err
 		}
 	}
+	result.Judgement.Findings = append(result.Judgement.Findings, chargeSocketLoss(result.SwitchStats.ReceiveDropCount, l.options.Baseline)...)
 	result.Report = report.Build(result.History, result.Judgement)
+	if result.Report.SocketDropCount = int(result.SwitchStats.ReceiveDropCount); l.options.HasSparseMarks {
+		result.Report.SparsePacketCap = scenario.SparsePacketCap
+	}
 	if err := result.Report.CheckTargets(result.History.Run.Targets, l.options.Baseline); err != nil {
 		return nil, err
 	}
