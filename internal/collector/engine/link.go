@@ -9,10 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
-	"github.com/curiocloud/hoptrace/internal/util/classqueue"
 	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -101,9 +98,9 @@ type link struct {
 	awaitsRedial, hasRedialPriority bool
 	// A dial that began at dialTime counts as a failure at dialDeadline, and again after each DialTimeout.
 	dialTime, dialDeadline time.Duration
-	// queue has the requests of interactive traces first, because the agent handles those of a message in order.
-	queue classqueue.Queue[pb.CollectorMessage]
-	input Input
+	queue                  requestQueue
+	window                 requestWindow
+	input                  Input
 	// failure is an error of the connection that the drivers have not been told yet.
 	failure     error
 	isRecurring bool
@@ -179,13 +176,16 @@ func (e *Engine) isArmedAhead(switchID string) bool {
 	return l != nil && l.isArmedAhead
 }
 
-// getBacklogTime returns the latest time at which input from switchID may have been waiting for this collector.
+// getBacklogTime returns the latest time at which input from switchID may have been waiting for this collector, or a request for the switch.
 func (e *Engine) getBacklogTime(switchID string) time.Duration {
 	backlogTime := never
 	if e.config.GetLateTime != nil {
 		backlogTime = e.config.GetLateTime()
 	}
-	if l := e.links[switchID]; l != nil {
+	switch l := e.links[switchID]; {
+	case l != nil && l.queue.isCongested(): // An agent that answers older requests is slow, not silent.
+		return max(backlogTime, l.backlogTime, l.answerTime)
+	case l != nil:
 		return max(backlogTime, l.backlogTime)
 	}
 	return backlogTime
@@ -194,7 +194,7 @@ func (e *Engine) getBacklogTime(switchID string) time.Duration {
 // enqueue takes ownership of message. The reports for d's trace go to d until it leaves.
 func (l *link) enqueue(d *driver, message *pb.CollectorMessage) {
 	l.drivers[d.tag], l.requesterTags[d.tag] = d, true
-	l.queue.Push(message, d.isBatch)
+	l.queue.push(message, d.isBatch)
 	l.engine.redials.promote(l, d)
 	l.engine.loop.changedLinks.add(l)
 }
@@ -250,6 +250,7 @@ func (l *link) dispatchReports() {
 	for _, message := range l.input.Messages {
 		for _, status := range message.Statuses {
 			l.measureRoundTrip(status)
+			l.window.addStatus(l.answerTime, status)
 			if status.GetState() != pb.ArmState_released {
 				l.isArmedAhead = status.GetArmsAhead() && status.GetState() == pb.ArmState_armed
 			}
@@ -277,10 +278,16 @@ func (l *link) sendRequests() {
 	}
 	now := l.engine.config.Now()
 	l.queueKeepalive(now)
+	l.updateCongestion(now)
 	l.failure = l.connection.Flush()
 	isCoalescing := !l.queue.HasInteractive() && l.engine.loop.countBatchClassDrivers() > 0 && now < l.sendTime+coalescingInterval
 	for l.failure == nil && l.queue.Len() > 0 && !l.connection.HasOutput() && !isCoalescing {
-		message := l.mergeRequests()
+		maxBytes, maySend := l.getMessageLimit(now)
+		if !maySend {
+			break
+		}
+		message, byteCount := l.queue.popMerged(maxBytes)
+		l.window.addMessage(now, message, byteCount)
 		message.ConnectionAge = new(int64(now - l.dialTime))
 		if !l.hasHeartbeats || len(message.GetReleases()) > 0 {
 			l.requestHeartbeats(message)
@@ -314,7 +321,7 @@ func (l *link) queueKeepalive(now time.Duration) {
 	}
 	l.keepaliveTime = now + keepaliveTimeout
 	if l.answerDeadline == tracer.Never && l.isAwaited() {
-		l.queue.Push(newProbe(), false)
+		l.queue.push(newProbe(), false)
 		l.keepaliveTime = now + keepaliveRetryDelay
 	}
 }
@@ -328,19 +335,6 @@ func (l *link) expectAnswer(now time.Duration) {
 
 func (l *link) resetAttempt() {
 	l.attemptTime, l.unansweredCount, l.answerDeadline = tracer.Never, 0, tracer.Never
-}
-
-// mergeRequests removes the start of the queue, and returns it as one message.
-func (l *link) mergeRequests() *pb.CollectorMessage {
-	merged := l.queue.Pop()
-	for size := 0; l.queue.Len() > 0 && size < maxMergedSize; {
-		next := l.queue.Pop()
-		size += proto.Size(next)
-		merged.Subscribes = append(merged.Subscribes, next.GetSubscribes()...)
-		merged.Fetches = append(merged.Fetches, next.GetFetches()...)
-		merged.Releases = append(merged.Releases, next.GetReleases()...)
-	}
-	return merged
 }
 
 // mayAnswerLate reports whether the connection has failed only by the silence of an agent that may still answer on it.
@@ -369,7 +363,7 @@ func (l *link) reportFailure() {
 		l.answerTimeout, l.roundTrip.duration = minAnswerTimeout, 0
 	}
 	l.resetAttempt()
-	l.failure, l.queue, l.isArmedAhead, l.redialTime = nil, classqueue.Queue[pb.CollectorMessage]{}, false, l.engine.config.Now()+redialDelay
+	l.failure, l.queue, l.isArmedAhead, l.redialTime = nil, requestQueue{}, false, l.engine.config.Now()+redialDelay
 }
 
 func (l *link) notifyRequesters(cause error) {
@@ -399,6 +393,8 @@ func (l *link) updateState() {
 		wakeTime = l.dialDeadline
 	case l.connection != nil && l.connection.HasOutput():
 		wakeTime = now
+	case l.connection != nil && l.queue.Len() > 0 && l.queue.isCongested() && l.window.isFull(now):
+		wakeTime = min(wakeTime, l.sendTime+windowProbeInterval)
 	case l.connection != nil && l.queue.Len() > 0:
 		wakeTime = min(wakeTime, l.sendTime+coalescingInterval)
 	case needsDial && now < l.redialTime:
@@ -439,7 +435,7 @@ func (l *link) startDial() {
 func (l *link) disconnect() {
 	if l.connection != nil {
 		l.connection.Close()
-		l.connection, l.hasHeartbeats = nil, false
+		l.connection, l.hasHeartbeats, l.window = nil, false, requestWindow{}
 		l.engine.metrics.connections.Dec()
 	}
 }

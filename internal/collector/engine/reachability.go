@@ -252,7 +252,7 @@ func newProbe() *pb.CollectorMessage { return &pb.CollectorMessage{Releases: []*
 
 func (r *reachability) probe(switchID string) {
 	l := r.engine.openLink(switchID)
-	l.queue.Push(newProbe(), false)
+	l.queue.push(newProbe(), false)
 	l.idleDeadline = max(l.idleDeadline, r.engine.config.Now()+probeTimeout)
 	r.engine.loop.changedLinks.add(l)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/curiocloud/hoptrace/internal/util/classqueue"
-	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 const (
@@ -94,7 +93,7 @@ func (q *redialQueue) startDials() {
 // dropRequests discards the requests of a link that awaits its dial, because their drivers repeat them. Those learn of an
 // earlier refusal, which shows that the host runs without an agent. They would answer a timeout with another request at once.
 func (l *link) dropRequests() {
-	l.queue = classqueue.Queue[pb.CollectorMessage]{}
+	l.queue = requestQueue{}
 	if f := l.engine.reachability.failures[l.switchID]; f != nil && !isTimeout(f.cause) {
 		l.notifyRequesters(f.cause)
 	}
