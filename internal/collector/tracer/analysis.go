@@ -35,7 +35,7 @@ type analysisCache struct {
 	hasLinkFailure bool
 	// probePauseDuration is that of the proof.Prover.
 	probePauseDuration time.Duration
-	// hasEndedPacket is set if a packet has come as far as it will.
+	// hasEndedPacket is set if a packet has come as far as it will, or as far as any record will show.
 	hasEndedPacket, hasStrippedMarks bool
 	// hasMixedFates is the result of that function.
 	hasMixedFates  bool
@@ -266,6 +266,8 @@ func (a *evidenceAnalyzer) analyzeGroup(analysis *proof.Analysis, sample *proof.
 		r.needsSighting, r.needsHints = true, true
 		if group.Steps != nil && group.Missing.HasCause(fact.Restarted) {
 			r.voidCounts[sample.Direction] += uint32(group.Count)
+		} else if group.Steps != nil && group.State == pb.Fate_unproven {
+			r.hasEndedPacket = true
 		}
 		if group.IsUnverified() && !slices.Contains(r.unverifiedLinks, group.Site) {
 			r.unverifiedLinks = append(r.unverifiedLinks, group.Site)
