@@ -19,6 +19,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/util/contexttime"
 	"github.com/curiocloud/hoptrace/internal/util/progressconn"
 	"github.com/curiocloud/hoptrace/internal/verdict/commit"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -34,6 +35,7 @@ const (
 var (
 	errStuckLoop         = fmt.Errorf("the event loop has made no progress for %s", maxStallTime)
 	errRevokedController = errors.New("the key of the controller is revoked")
+	errEarlierController = errors.New("the controller runs an earlier release, which would refuse this collector's verdicts; upgrade the controllers first")
 	errSessionReplaced   = errors.New("another controller supplies the assignments")
 )
 
@@ -169,6 +171,8 @@ func (c *Collector) runSession(ctx context.Context, address string, isConfigured
 		receiveTime := c.now()
 		if err == nil && c.loop.isStuck(receiveTime) {
 			err = errStuckLoop
+		} else if tick := message.GetTick(); err == nil && tick != nil && tick.GetMaxEvidenceFormat() < fact.FormatVersion {
+			err = errEarlierController
 		}
 		if err != nil {
 			end(err)
@@ -180,6 +184,8 @@ func (c *Collector) runSession(ctx context.Context, address string, isConfigured
 			c.checkLag()
 			transport.Send(c.buildStatusReport())
 			c.noteTick(tick, address, identity.Name, isConfigured)
+		} else if message.GetDirectoryPart() != nil {
+			transport.Send(c.buildStatusReport())
 		}
 	}
 }

@@ -144,6 +144,9 @@ func (c *Controller) GetStatus(ctx context.Context, _ *connect.Request[pb.GetSta
 	}
 	defer finish()
 	current, err := c.store.ReadInventory(storeContext)
+	if err == nil {
+		err = c.running.WaitUntilLoaded(storeContext)
+	}
 	if err != nil {
 		return nil, c.convertError(ctx, err)
 	}
@@ -194,3 +197,6 @@ func explainTrace(trace *pb.Trace) *pb.Trace {
 	explain.SetWording(trace)
 	return trace
 }
+
+// CheckCertificate returns an error if agents would refuse the grants that c signs.
+func (c *Controller) CheckCertificate() error { return c.commits.CheckCertificate() }

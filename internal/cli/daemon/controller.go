@@ -282,7 +282,7 @@ func (p *controllerProcess) serveServices(ctx context.Context, opened *store.Sto
 	p.controller.Store(service)
 	p.services.Store(mux)
 	p.readiness.setCheck(func(ctx context.Context) error {
-		return cmp.Or(p.checkSplit(), p.checkWritePath(), traces.CheckReady(ctx))
+		return cmp.Or(p.checkSplit(), p.checkWritePath(), service.CheckCertificate(), traces.CheckReady(ctx))
 	})
 	p.logger.Info("the controller is ready", "api_address", p.options.apiAddress)
 	return service.Run(ctx)

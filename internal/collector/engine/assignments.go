@@ -112,7 +112,7 @@ func (e *Engine) giveUp(trace *assignedTrace) {
 
 // requestAssignments tells a new primary controller what the collector holds, and repeats the unanswered commits.
 func (e *Engine) requestAssignments(session *Session) {
-	request := &pb.AssignmentRequest{DirectoryId: e.directory.GetId(), AcceptsPartialDirectory: true}
+	request := &pb.AssignmentRequest{DirectoryId: e.directory.GetId(), AcceptsPartialDirectory: true, AcceptsDirectoryParts: true}
 	tags := slices.Sorted(maps.Keys(e.traces))
 	for _, tag := range tags {
 		request.Traces = append(request.Traces, &pb.HeldTrace{Tag: uint64(tag), Version: e.traces[tag].version, WriteId: e.traces[tag].writeID})
@@ -126,7 +126,7 @@ func (e *Engine) requestAssignments(session *Session) {
 
 // applyMessage takes a message of the primary controller.
 func (e *Engine) applyMessage(message *pb.ControllerMessage, clockOffset time.Duration) {
-	e.directory = mergeDirectory(e.directory, message.GetDirectory())
+	e.directory = mergeDirectory(e.directory, e.controllers.primary.assembleDirectory(message))
 	if message.GetOutages() != nil {
 		e.reachability.setSharedOutages(message.GetOutages())
 	}

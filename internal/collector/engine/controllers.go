@@ -42,6 +42,8 @@ type Session struct {
 	receiveTime time.Duration
 	// aloneTickCount counts the ticks since the primary's latest message, and preferredCount the preferred ticks in a row.
 	aloneTickCount, preferredCount int
+	// directoryParts has the entries of the next directory that have arrived, or is nil.
+	directoryParts *pb.AgentDirectory
 }
 
 // controllers holds a session with every controller. One of them, the primary, carries the assignments and commits.

@@ -5,8 +5,24 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
+
+// assembleDirectory returns the directory that message completes, or nil.
+func (s *Session) assembleDirectory(message *pb.ControllerMessage) *pb.AgentDirectory {
+	if part := message.GetDirectoryPart(); part != nil {
+		s.directoryParts = cmp.Or(s.directoryParts, &pb.AgentDirectory{})
+		proto.Merge(s.directoryParts, part)
+	}
+	directory := message.GetDirectory()
+	if directory != nil && s.directoryParts != nil {
+		proto.Merge(s.directoryParts, directory)
+		directory, s.directoryParts = s.directoryParts, nil
+	}
+	return directory
+}
 
 // mergeDirectory returns the directory after received, which may be nil. A partial one modifies held.
 func mergeDirectory(held, received *pb.AgentDirectory) *pb.AgentDirectory {

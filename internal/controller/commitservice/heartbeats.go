@@ -9,6 +9,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/controller/ownership"
 	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
 	"github.com/curiocloud/hoptrace/internal/util/contexttime"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -41,7 +42,7 @@ func (s *Service) buildHeartbeat() (heartbeat *pb.ControllerHeartbeat, expiredRu
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	heartbeat = &pb.ControllerHeartbeat{
-		RunId: s.runID, Sequence: s.membership.GetOwnSequence() + 1, Name: s.config.Name, Address: s.config.Address,
+		RunId: s.runID, Sequence: s.membership.GetOwnSequence() + 1, Name: s.config.Name, Address: s.config.Address, MonotonicTime: new(int64(s.now())),
 		IgnoresSwitchAddresses: true, WallTime: s.config.GetWallTime().UnixNano(), ServedDuration: new(int64(s.availability.GetServedDuration(s.now()))),
 	}
 	// A collector may have several sessions, of which the newest counts.
@@ -71,6 +72,9 @@ func (s *Service) handleHeartbeat(heartbeat *pb.ControllerHeartbeat, isFromListi
 	if name := heartbeat.GetName(); name != s.config.Name && isFromListing {
 		s.clock.ExpectPeer(name)
 	} else if name != s.config.Name {
+		if heartbeat.MonotonicTime != nil {
+			s.clock.DiscardSteppedReadings(name, time.Unix(0, heartbeat.GetWallTime()), time.Duration(heartbeat.GetMonotonicTime()))
+		}
 		s.clock.AddReading(name, s.now(), time.Unix(0, heartbeat.GetWallTime()))
 	}
 	var memberNames []string
@@ -159,7 +163,10 @@ func (s *Service) sendTicksLocked() {
 			session.unansweredCount < ownership.MaxUnansweredTickCount
 		session.unansweredCount++
 		message := session.getMessageLocked()
-		message.Tick = &pb.Tick{ControllerAddresses: addresses, IsPreferred: isPreferred, OwnerCount: uint32(len(s.ownerNames)), SwitchMarkBudget: s.config.SwitchMarkBudget}
+		message.Tick = &pb.Tick{
+			ControllerAddresses: addresses, IsPreferred: isPreferred, OwnerCount: uint32(len(s.ownerNames)), SwitchMarkBudget: s.config.SwitchMarkBudget,
+			MaxEvidenceFormat: fact.FormatVersion,
+		}
 		if session.subscription != nil && outages != nil {
 			message.Outages = outages.GetList(session.name)
 		}

@@ -53,7 +53,7 @@ func (c *session) subscribe(request *pb.AssignmentRequest) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	c.subscription = ownership.NewSubscription(c.name, s.ownerNames, request)
-	c.directoryRequest.Store(&directoryRequest{request.GetDirectoryId(), request.GetAcceptsPartialDirectory()})
+	c.directoryRequest.Store(&directoryRequest{request.GetDirectoryId(), request.GetAcceptsPartialDirectory(), request.GetAcceptsDirectoryParts()})
 	c.updateRankingLocked()
 	c.getMessageLocked().Outages = s.refreshOutagesLocked().GetList(c.name)
 	s.noteAllTracesLocked(c)

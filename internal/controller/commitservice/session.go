@@ -180,25 +180,35 @@ func (c *session) getMessageLocked() *pb.ControllerMessage {
 }
 
 func (c *session) writeMessages(connection net.Conn) error {
-	for writer := bufio.NewWriterSize(connection, 16<<10); ; {
+	writer := bufio.NewWriterSize(connection, 16<<10)
+	send := func(message *pb.ControllerMessage) error {
+		_ = connection.SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed connection.
+		if _, err := protodelim.MarshalTo(writer, message); err != nil {
+			return err
+		}
+		return writer.Flush()
+	}
+	for {
 		select {
 		case <-c.writerWake:
 		case <-c.ctx.Done():
 			return c.ctx.Err()
 		}
+		if err := c.service.CheckCertificate(); err != nil {
+			return err
+		}
 		message, traces := c.takeMessage()
 		if message == nil {
 			continue
 		}
-		message.Directory = c.takeDirectory()
-		if err := c.service.signGrants(message, traces); err != nil {
-			return err
+		var err error
+		if message.Directory, err = c.sendDirectory(send); err == nil {
+			err = c.service.signGrants(message, traces)
 		}
-		_ = connection.SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed connection.
-		if _, err := protodelim.MarshalTo(writer, message); err != nil {
-			return err
+		if err == nil {
+			err = send(message)
 		}
-		if err := writer.Flush(); err != nil {
+		if err != nil {
 			return err
 		}
 	}

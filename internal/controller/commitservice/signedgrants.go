@@ -1,11 +1,26 @@
 package commitservice
 
 import (
+	"fmt"
+	"time"
+
 	"github.com/curiocloud/hoptrace/internal/storage/store"
 	"github.com/curiocloud/hoptrace/internal/verdict/commit"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
+
+// minSignatureLifetime is the least time that a signed grant gets to reach its agent.
+const minSignatureLifetime = 3 * time.Second
+
+// CheckCertificate returns an error if agents would refuse the grants that s signs. It then serves no collector, so that they
+// use another controller.
+func (s *Service) CheckCertificate() error {
+	if credentials := s.config.Credentials; credentials != nil && time.Until(credentials.Expiry()) < minSignatureLifetime {
+		return fmt.Errorf("the certificate of controller %s expires at %s; renew it with `hoptrace certs renew`", s.config.Name, credentials.Expiry().UTC().Format(time.RFC3339))
+	}
+	return nil
+}
 
 // listAssignedLocked returns the trace of each assignment of message.
 func (s *Service) listAssignedLocked(message *pb.ControllerMessage) []*store.ActiveTrace {

@@ -21,6 +21,8 @@ const (
 type ClusterClock struct {
 	// peers has nil for a controller that is known but has not been heard. One that has stopped keeps its vote; see RetainPeers.
 	peers map[string]*remoteclock.Clock
+	// wallOffsets has the wall clock less the monotonic one of each peer that reports both.
+	wallOffsets map[string]time.Duration
 }
 
 // ExpectPeer notes that the controller called name exists.
@@ -46,6 +48,19 @@ func (c *ClusterClock) AddReading(name string, now time.Duration, wallTime time.
 		c.peers[name] = &remoteclock.Clock{}
 	}
 	c.peers[name].AddReading(now, time.Duration(wallTime.UnixNano()))
+}
+
+// DiscardSteppedReadings precedes AddReading for a peer whose monotonic clock showed monotonicTime at wallTime. After a step of its
+// wall clock, the earlier readings would keep it ahead although it has been corrected.
+func (c *ClusterClock) DiscardSteppedReadings(name string, wallTime time.Time, monotonicTime time.Duration) {
+	if c.wallOffsets == nil {
+		c.wallOffsets = map[string]time.Duration{}
+	}
+	offset := time.Duration(wallTime.UnixNano()) - monotonicTime
+	if earlier, isKnown := c.wallOffsets[name]; isKnown && (offset-earlier).Abs() > maxAgreedOffset && c.peers[name] != nil {
+		c.peers[name] = &remoteclock.Clock{}
+	}
+	c.wallOffsets[name] = offset
 }
 
 // GetTime returns the cluster's time when this controller's clocks show now and wallTime. That is wallTime if it agrees

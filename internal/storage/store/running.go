@@ -110,10 +110,8 @@ func (r *RunningTraces) CheckTotal(submitter string, limits AdmissionLimits) err
 // Admit counts tag as running, or returns an *AdmissionError. The caller must create the trace or call Withdraw.
 // Traces that other controllers are creating at this moment are not counted.
 func (r *RunningTraces) Admit(ctx context.Context, tag mark.Tag, owner TraceOwner, limits AdmissionLimits) error {
-	select {
-	case <-r.loaded:
-	case <-ctx.Done():
-		return kv.WrapContextError(ctx)
+	if err := r.WaitUntilLoaded(ctx); err != nil {
+		return err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -181,5 +179,15 @@ func (r *RunningTraces) removeLocked(tag mark.Tag) {
 	if trace, found := r.traces[tag]; found {
 		delete(r.traces, tag)
 		r.counts.add(trace.owner, -1)
+	}
+}
+
+// WaitUntilLoaded returns nil once r has the traces that ran when it started.
+func (r *RunningTraces) WaitUntilLoaded(ctx context.Context) error {
+	select {
+	case <-r.loaded:
+		return nil
+	case <-ctx.Done():
+		return kv.WrapContextError(ctx)
 	}
 }

@@ -9,8 +9,8 @@ import (
 // A collector and a controller exchange pb.CollectorReport and pb.ControllerMessage over mutual TLS, each message
 // preceded by its size as a varint.
 const (
-	// ProtocolName is the TLS application protocol (ALPN) that a collector offers. It changes with the format of the
-	// evidence, so that a collector has no session with a controller that would refuse its verdicts.
+	// ProtocolName is the TLS application protocol (ALPN) that a collector offers. A collector also leaves a controller
+	// whose ticks show that it would refuse the format of its evidence.
 	ProtocolName = "hoptrace-commit/2"
 	// MaxMessageBytes bounds an encoded message, and MaxUpdateBytes the pb.TraceUpdate of one commit.
 	MaxMessageBytes = 64 << 20

@@ -178,6 +178,7 @@ type AssignmentRequest struct {
 	Traces                  []*HeldTrace           `protobuf:"bytes,1,rep,name=traces,proto3" json:"traces,omitempty"`
 	DirectoryId             uint64                 `protobuf:"fixed64,2,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
 	AcceptsPartialDirectory bool                   `protobuf:"varint,180,opt,name=accepts_partial_directory,json=acceptsPartialDirectory,proto3" json:"accepts_partial_directory,omitempty"`
+	AcceptsDirectoryParts   bool                   `protobuf:"varint,181,opt,name=accepts_directory_parts,json=acceptsDirectoryParts,proto3" json:"accepts_directory_parts,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -229,6 +230,13 @@ func (x *AssignmentRequest) GetDirectoryId() uint64 {
 func (x *AssignmentRequest) GetAcceptsPartialDirectory() bool {
 	if x != nil {
 		return x.AcceptsPartialDirectory
+	}
+	return false
+}
+
+func (x *AssignmentRequest) GetAcceptsDirectoryParts() bool {
+	if x != nil {
+		return x.AcceptsDirectoryParts
 	}
 	return false
 }
@@ -376,7 +384,9 @@ type ControllerMessage struct {
 	NicLocations []*NICLocation  `protobuf:"bytes,6,rep,name=nic_locations,json=nicLocations,proto3" json:"nic_locations,omitempty"`
 	OwnerLookups []*OwnerLookup  `protobuf:"bytes,60,rep,name=owner_lookups,json=ownerLookups,proto3" json:"owner_lookups,omitempty"`
 	Directory    *AgentDirectory `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
-	Outages      *OutageList     `protobuf:"bytes,8,opt,name=outages,proto3" json:"outages,omitempty"`
+	// Entries of the next directory of this session, which has the id and is_partial. The collector answers it like a tick.
+	DirectoryPart *AgentDirectory `protobuf:"bytes,181,opt,name=directory_part,json=directoryPart,proto3" json:"directory_part,omitempty"`
+	Outages       *OutageList     `protobuf:"bytes,8,opt,name=outages,proto3" json:"outages,omitempty"`
 	// With assignments: the latest periods in which some collector is known to have been live, oldest first, on the controller's clock.
 	ServedPeriods []*Interval `protobuf:"bytes,40,rep,name=served_periods,json=servedPeriods,proto3" json:"served_periods,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -469,6 +479,13 @@ func (x *ControllerMessage) GetDirectory() *AgentDirectory {
 	return nil
 }
 
+func (x *ControllerMessage) GetDirectoryPart() *AgentDirectory {
+	if x != nil {
+		return x.DirectoryPart
+	}
+	return nil
+}
+
 func (x *ControllerMessage) GetOutages() *OutageList {
 	if x != nil {
 		return x.Outages
@@ -494,8 +511,10 @@ type Tick struct {
 	OwnerCount uint32 `protobuf:"varint,160,opt,name=owner_count,json=ownerCount,proto3" json:"owner_count,omitempty"`
 	// The marked packets a second that one switch may get from all traces. It is 0 from a controller of 0.3.0.
 	SwitchMarkBudget float64 `protobuf:"fixed64,161,opt,name=switch_mark_budget,json=switchMarkBudget,proto3" json:"switch_mark_budget,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The latest format of evidence that the controller can check. It is 0 from a controller of 0.4.0 or earlier.
+	MaxEvidenceFormat uint32 `protobuf:"varint,181,opt,name=max_evidence_format,json=maxEvidenceFormat,proto3" json:"max_evidence_format,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
@@ -552,6 +571,13 @@ func (x *Tick) GetOwnerCount() uint32 {
 func (x *Tick) GetSwitchMarkBudget() float64 {
 	if x != nil {
 		return x.SwitchMarkBudget
+	}
+	return 0
+}
+
+func (x *Tick) GetMaxEvidenceFormat() uint32 {
+	if x != nil {
+		return x.MaxEvidenceFormat
 	}
 	return 0
 }
@@ -1387,6 +1413,8 @@ type ControllerHeartbeat struct {
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	// Unix nanoseconds.
 	WallTime int64 `protobuf:"varint,5,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	// The monotonic clock of the run at wall_time, in nanoseconds. Absent in 0.4.0.
+	MonotonicTime *int64 `protobuf:"varint,181,opt,name=monotonic_time,json=monotonicTime,proto3,oneof" json:"monotonic_time,omitempty"`
 	// The collectors that answer this controller's ticks.
 	Collectors []*CollectorStatus `protobuf:"bytes,6,rep,name=collectors,proto3" json:"collectors,omitempty"`
 	// Those with cpu_starved are here instead, so that a controller of 0.3.0 leaves them no trace that no other controller assigns to them.
@@ -1464,6 +1492,13 @@ func (x *ControllerHeartbeat) GetWallTime() int64 {
 	return 0
 }
 
+func (x *ControllerHeartbeat) GetMonotonicTime() int64 {
+	if x != nil && x.MonotonicTime != nil {
+		return *x.MonotonicTime
+	}
+	return 0
+}
+
 func (x *ControllerHeartbeat) GetCollectors() []*CollectorStatus {
 	if x != nil {
 		return x.Collectors
@@ -1503,11 +1538,12 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\acommits\x18\x03 \x03(\v2\x13.hoptrace.v1.CommitR\acommits\x12&\n" +
 	"\x0fnic_lookup_tags\x18\x04 \x03(\x06R\rnicLookupTags\x125\n" +
 	"\bswitches\x18\x05 \x01(\v2\x19.hoptrace.v1.SwitchReportR\bswitches\x12=\n" +
-	"\rowner_lookups\x18< \x03(\v2\x18.hoptrace.v1.OwnerLookupR\fownerLookupsJ\x04\b\x14\x10\x15J\x04\b\x16\x10\x17\"\xa3\x01\n" +
+	"\rowner_lookups\x18< \x03(\v2\x18.hoptrace.v1.OwnerLookupR\fownerLookupsJ\x04\b\x14\x10\x15J\x04\b\x16\x10\x17\"\xdc\x01\n" +
 	"\x11AssignmentRequest\x12.\n" +
 	"\x06traces\x18\x01 \x03(\v2\x16.hoptrace.v1.HeldTraceR\x06traces\x12!\n" +
 	"\fdirectory_id\x18\x02 \x01(\x06R\vdirectoryId\x12;\n" +
-	"\x19accepts_partial_directory\x18\xb4\x01 \x01(\bR\x17acceptsPartialDirectory\"R\n" +
+	"\x19accepts_partial_directory\x18\xb4\x01 \x01(\bR\x17acceptsPartialDirectory\x127\n" +
+	"\x17accepts_directory_parts\x18\xb5\x01 \x01(\bR\x15acceptsDirectoryParts\"R\n" +
 	"\tHeldTrace\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x19\n" +
@@ -1516,7 +1552,7 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x03R\x0fexpectedVersion\x12\x19\n" +
 	"\bwrite_id\x18\x03 \x01(\x06R\awriteId\x12\x16\n" +
-	"\x06update\x18\x04 \x01(\fR\x06update\"\xa0\x04\n" +
+	"\x06update\x18\x04 \x01(\fR\x06update\"\xe5\x04\n" +
 	"\x11ControllerMessage\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12%\n" +
 	"\x04tick\x18\x02 \x01(\v2\x11.hoptrace.v1.TickR\x04tick\x129\n" +
@@ -1525,15 +1561,17 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\brefusals\x18\x05 \x03(\v2\x14.hoptrace.v1.RefusalR\brefusals\x12=\n" +
 	"\rnic_locations\x18\x06 \x03(\v2\x18.hoptrace.v1.NICLocationR\fnicLocations\x12=\n" +
 	"\rowner_lookups\x18< \x03(\v2\x18.hoptrace.v1.OwnerLookupR\fownerLookups\x129\n" +
-	"\tdirectory\x18\a \x01(\v2\x1b.hoptrace.v1.AgentDirectoryR\tdirectory\x121\n" +
+	"\tdirectory\x18\a \x01(\v2\x1b.hoptrace.v1.AgentDirectoryR\tdirectory\x12C\n" +
+	"\x0edirectory_part\x18\xb5\x01 \x01(\v2\x1b.hoptrace.v1.AgentDirectoryR\rdirectoryPart\x121\n" +
 	"\aoutages\x18\b \x01(\v2\x17.hoptrace.v1.OutageListR\aoutages\x12<\n" +
-	"\x0eserved_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\rservedPeriods\"\xa7\x02\n" +
+	"\x0eserved_periods\x18( \x03(\v2\x15.hoptrace.v1.IntervalR\rservedPeriods\"\xd8\x02\n" +
 	"\x04Tick\x12]\n" +
 	"\x14controller_addresses\x18\x01 \x03(\v2*.hoptrace.v1.Tick.ControllerAddressesEntryR\x13controllerAddresses\x12!\n" +
 	"\fis_preferred\x18\x02 \x01(\bR\visPreferred\x12 \n" +
 	"\vowner_count\x18\xa0\x01 \x01(\rR\n" +
 	"ownerCount\x12-\n" +
-	"\x12switch_mark_budget\x18\xa1\x01 \x01(\x01R\x10switchMarkBudget\x1aF\n" +
+	"\x12switch_mark_budget\x18\xa1\x01 \x01(\x01R\x10switchMarkBudget\x12/\n" +
+	"\x13max_evidence_format\x18\xb5\x01 \x01(\rR\x11maxEvidenceFormat\x1aF\n" +
 	"\x18ControllerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x14\x10\x17\"\x9f\x02\n" +
@@ -1609,19 +1647,21 @@ const file_hoptrace_v1_commit_proto_rawDesc = "" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x1a\n" +
 	"\bduration\x18\x02 \x01(\x03R\bduration\x12\x17\n" +
 	"\ais_down\x18\x03 \x01(\bR\x06isDown\x128\n" +
-	"\x18reaching_collector_names\x18\x04 \x03(\tR\x16reachingCollectorNames\"\x9c\x03\n" +
+	"\x18reaching_collector_names\x18\x04 \x03(\tR\x16reachingCollectorNames\"\xdc\x03\n" +
 	"\x13ControllerHeartbeat\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x1b\n" +
-	"\twall_time\x18\x05 \x01(\x03R\bwallTime\x12<\n" +
+	"\twall_time\x18\x05 \x01(\x03R\bwallTime\x12+\n" +
+	"\x0emonotonic_time\x18\xb5\x01 \x01(\x03H\x00R\rmonotonicTime\x88\x01\x01\x12<\n" +
 	"\n" +
 	"collectors\x18\x06 \x03(\v2\x1c.hoptrace.v1.CollectorStatusR\n" +
 	"collectors\x12L\n" +
 	"\x12starved_collectors\x18\xa0\x01 \x03(\v2\x1c.hoptrace.v1.CollectorStatusR\x11starvedCollectors\x129\n" +
 	"\x18ignores_switch_addresses\x18\xb4\x01 \x01(\bR\x16ignoresSwitchAddresses\x12,\n" +
-	"\x0fserved_duration\x18( \x01(\x03H\x00R\x0eservedDuration\x88\x01\x01B\x12\n" +
+	"\x0fserved_duration\x18( \x01(\x03H\x01R\x0eservedDuration\x88\x01\x01B\x11\n" +
+	"\x0f_monotonic_timeB\x12\n" +
 	"\x10_served_duration*\xa6\x01\n" +
 	"\fAddressOwner\x12\x1d\n" +
 	"\x19address_owner_unspecified\x10\x00\x12\x11\n" +
@@ -1689,28 +1729,29 @@ var file_hoptrace_v1_commit_proto_depIdxs = []int32{
 	10, // 10: hoptrace.v1.ControllerMessage.nic_locations:type_name -> hoptrace.v1.NICLocation
 	11, // 11: hoptrace.v1.ControllerMessage.owner_lookups:type_name -> hoptrace.v1.OwnerLookup
 	13, // 12: hoptrace.v1.ControllerMessage.directory:type_name -> hoptrace.v1.AgentDirectory
-	17, // 13: hoptrace.v1.ControllerMessage.outages:type_name -> hoptrace.v1.OutageList
-	25, // 14: hoptrace.v1.ControllerMessage.served_periods:type_name -> hoptrace.v1.Interval
-	20, // 15: hoptrace.v1.Tick.controller_addresses:type_name -> hoptrace.v1.Tick.ControllerAddressesEntry
-	26, // 16: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
-	27, // 17: hoptrace.v1.Assignment.committed_grants:type_name -> hoptrace.v1.SignedMessage
-	12, // 18: hoptrace.v1.OwnerLookup.entries:type_name -> hoptrace.v1.PortAddress
-	0,  // 19: hoptrace.v1.PortAddress.owner:type_name -> hoptrace.v1.AddressOwner
-	21, // 20: hoptrace.v1.AgentDirectory.addresses:type_name -> hoptrace.v1.AgentDirectory.AddressesEntry
-	22, // 21: hoptrace.v1.AgentDirectory.zones:type_name -> hoptrace.v1.AgentDirectory.ZonesEntry
-	23, // 22: hoptrace.v1.AgentDirectory.failover_groups:type_name -> hoptrace.v1.AgentDirectory.FailoverGroupsEntry
-	15, // 23: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
-	16, // 24: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
-	14, // 25: hoptrace.v1.SwitchReport.zones:type_name -> hoptrace.v1.SwitchReport
-	18, // 26: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
-	18, // 27: hoptrace.v1.OutageList.zones:type_name -> hoptrace.v1.SwitchOutage
-	24, // 28: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
-	24, // 29: hoptrace.v1.ControllerHeartbeat.starved_collectors:type_name -> hoptrace.v1.CollectorStatus
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	13, // 13: hoptrace.v1.ControllerMessage.directory_part:type_name -> hoptrace.v1.AgentDirectory
+	17, // 14: hoptrace.v1.ControllerMessage.outages:type_name -> hoptrace.v1.OutageList
+	25, // 15: hoptrace.v1.ControllerMessage.served_periods:type_name -> hoptrace.v1.Interval
+	20, // 16: hoptrace.v1.Tick.controller_addresses:type_name -> hoptrace.v1.Tick.ControllerAddressesEntry
+	26, // 17: hoptrace.v1.Assignment.state:type_name -> hoptrace.v1.TraceState
+	27, // 18: hoptrace.v1.Assignment.committed_grants:type_name -> hoptrace.v1.SignedMessage
+	12, // 19: hoptrace.v1.OwnerLookup.entries:type_name -> hoptrace.v1.PortAddress
+	0,  // 20: hoptrace.v1.PortAddress.owner:type_name -> hoptrace.v1.AddressOwner
+	21, // 21: hoptrace.v1.AgentDirectory.addresses:type_name -> hoptrace.v1.AgentDirectory.AddressesEntry
+	22, // 22: hoptrace.v1.AgentDirectory.zones:type_name -> hoptrace.v1.AgentDirectory.ZonesEntry
+	23, // 23: hoptrace.v1.AgentDirectory.failover_groups:type_name -> hoptrace.v1.AgentDirectory.FailoverGroupsEntry
+	15, // 24: hoptrace.v1.SwitchReport.failed:type_name -> hoptrace.v1.FailedSwitch
+	16, // 25: hoptrace.v1.SwitchReport.reached:type_name -> hoptrace.v1.ReachedSwitch
+	14, // 26: hoptrace.v1.SwitchReport.zones:type_name -> hoptrace.v1.SwitchReport
+	18, // 27: hoptrace.v1.OutageList.outages:type_name -> hoptrace.v1.SwitchOutage
+	18, // 28: hoptrace.v1.OutageList.zones:type_name -> hoptrace.v1.SwitchOutage
+	24, // 29: hoptrace.v1.ControllerHeartbeat.collectors:type_name -> hoptrace.v1.CollectorStatus
+	24, // 30: hoptrace.v1.ControllerHeartbeat.starved_collectors:type_name -> hoptrace.v1.CollectorStatus
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_commit_proto_init() }
