@@ -173,6 +173,8 @@ func (d *datapath) findOVNCause(v *visit, held *heldDrop) *agent.Drop {
 		return &agent.Drop{Reason: pb.DropReason_rate_limit}
 	case !explanation.IsDropped || (held.isInferred && explanation.Drop == nil):
 		return nil
+	case explanation.IsUnaddressed && v.arrival.Link == 0 && v.arrival.InterfaceIndex == d.view.Load().portIndexes[agent.ExternalPortName]:
+		return &agent.Drop{Reason: pb.DropReason_other_mac_address, Detail: "no port of this chassis has that address, as on a standby gateway"}
 	case explanation.Drop == nil && mayLackConnection:
 		// The flows drop an invalid packet, but this one may have lost its connection in an upcall.
 		return nil

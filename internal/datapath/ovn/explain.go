@@ -68,6 +68,8 @@ type Packet struct {
 type Explanation struct {
 	// IsDropped is false if they forward it, or give it to ovn-controller and no rule drops it.
 	IsDropped bool
+	// IsUnaddressed is set, without Drop, if no port of this chassis has the frame's destination.
+	IsUnaddressed bool
 	// Drop is nil unless a logical flow gives the reason.
 	Drop *agent.Drop
 	// Since is a time from which the OpenFlow flows of that reason have been installed. It explains no earlier drop.
@@ -154,7 +156,8 @@ func (e *Explainer) explainDrop(ctx context.Context, state *localState, matched 
 	}
 	drop := describeDrop(deciding)
 	if drop == nil {
-		return Explanation{IsDropped: true}, nil
+		hasNoPort, err := isUnaddressed(matched, lookUp)
+		return Explanation{IsDropped: true, IsUnaddressed: hasNoPort}, err
 	}
 	if drop.Reason == pb.DropReason_spoof_check {
 		if drop.Reason, err = findPortSecurityReason(matched, lookUp); err != nil {

@@ -47,9 +47,26 @@ func (s *summarizer) measureLinkDeficit(link *suspectLink) linkDeficit {
 		for _, run := range s.listCopyRuns(uint16(number)) {
 			enclosedCount := countVanished(run.passages[:run.lastIndex+1])
 			counted.hasAnchor, counted.enclosedCount = true, counted.enclosedCount+enclosedCount
-			counted.hasDeficit = counted.hasDeficit || (run.deficit > 0 && 2*run.deficit >= enclosedCount)
+			// Duplicates in other intervals lower the deficit of the whole run.
+			deficit := max(run.deficit, sumEnclosingDeficits(&run))
+			counted.hasDeficit = counted.hasDeficit || (deficit > 0 && 2*deficit >= enclosedCount)
 			counted.isBalanced = counted.isBalanced && run.deficit == 0 && !run.showsReordering()
 		}
 	}
 	return counted
+}
+
+// sumEnclosingDeficits returns the packets that went missing between those consecutive anchors of run that enclose a vanished mark.
+func sumEnclosingDeficits(run *anchoredRun) (deficit int64) {
+	startIndex := 0
+	for index, current := range run.passages[:run.lastIndex+1] {
+		if current.to == nil {
+			continue
+		}
+		if countVanished(run.passages[startIndex:index]) > 0 {
+			deficit += computeDeficit(run.passages[startIndex], current)
+		}
+		startIndex = index
+	}
+	return deficit
 }

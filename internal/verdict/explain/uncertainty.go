@@ -117,6 +117,9 @@ func (w wording) describeReason(cause *pb.Uncertainty) string {
 	case pb.InconclusiveReason_clock_uncertain:
 		return "the clock of " + hop + " could not be related closely enough to its predecessor's"
 	case pb.InconclusiveReason_delivered_elsewhere:
+		if cause.GetDetail() == proof.FloodedEntryDetail {
+			return hop + " discarded packets from outside that may have been flooded copies"
+		}
 		if cause.GetDetail() == proof.DivergedCopiesDetail {
 			return hop + " flooded or copied packets to other switches or ports"
 		}
@@ -142,6 +145,9 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 	hop, names := cmp.Or(cause.GetSwitchId(), "the hop"), w.names
 	if step := suggestForUnwatchedTunnel(cause); step.text != "" {
 		return step
+	}
+	if cause.GetDetail() == proof.FloodedEntryDetail {
+		return advice{owner: switchOwner, text: "Check whether the switch outside the cloud floods the gateway's frames to " + hop + ", as after its entry has aged out. Then rerun the trace."}
 	}
 	if receiverID := cause.GetAddressedSwitchId(); receiverID != "" && cause.GetReason() != pb.InconclusiveReason_cancelled {
 		return advice{

@@ -106,6 +106,7 @@ func (a *Analysis) addGroups(sample *Sample) {
 		}
 		a.withholdBypassedLoss(&sample.Groups[index])
 	}
+	a.withholdFloodedEntries(sample)
 	a.addUnrecordedIDs(sample, recorded)
 	for index := range sample.Groups {
 		group := &sample.Groups[index]
