@@ -177,9 +177,9 @@ func startOverlay(t *testing.T, config overlayConfig) *overlay {
 	return o
 }
 
-// claimFlow makes the trace log the packets of tuple that arrive with a compact mark.
-func (c *collector) claimFlow(tuple flow.Tuple) {
-	claim := &pb.Claim{ClaimId: 1, Flow: &pb.NetworkFlow{Network: tuple.Network, Flow: tuple.Selector().Proto()}, Since: c.status.GetReplyTime(), HopIndex: 1}
+// claimFlow makes the trace log the packets of tuple that arrive from peer with a compact mark.
+func (c *collector) claimFlow(peer string, tuple flow.Tuple) {
+	claim := &pb.Claim{ClaimId: 1, Peer: peer, Flow: &pb.NetworkFlow{Network: tuple.Network, Flow: tuple.Selector().Proto()}, Since: c.status.GetReplyTime(), HopIndex: 1}
 	c.sendRequest(&pb.Subscribe{Claims: []*pb.Claim{claim}, ClaimEpoch: c.status.GetEpoch()})
 	c.receiveUntil(func() bool { return len(c.status.GetClaims()) > 0 })
 }
@@ -197,7 +197,7 @@ func (o *overlay) traceFlow(t testing.TB, protocol flow.Protocol, markCount uint
 		if claimed.Network = uint32(o.getNetwork(1 + index)); index > 0 {
 			claimed.Source = o.getGuestAddress(1, true)
 		}
-		c.claimFlow(claimed)
+		c.claimFlow(fmt.Sprint("hv", index), claimed)
 	}
 	o.collectors[0].openSampler(tuple.Selector(), markCount, 200)
 	return client, server
@@ -329,21 +329,22 @@ func TestCompactMarkFollowsOneSegmentOfEachBuffer(t *testing.T) {
 
 func TestShaperThatSegmentsABufferDropsTheMarkedSegment(t *testing.T) {
 	for name, byteLimit := range map[string]int{"some segments fit": 3100, "no segment fits": 1000} {
-		t.Run(name, func(t *testing.T) { checkShaperOutcomes(t, byteLimit) })
+		t.Run(name+" at the port", func(t *testing.T) { checkShaperOutcomes(t, 1, "tap0", byteLimit) })
+		t.Run(name+" at the underlay", func(t *testing.T) { checkShaperOutcomes(t, 0, "eth0", byteLimit) })
 	}
 }
 
 // checkShaperOutcomes lets no timer send a packet. A kernel may skip the tracepoints' programs in an interrupt, and a marked packet
 // is then a gap. The shaper's rate is therefore so high that it only segments and drops.
-func checkShaperOutcomes(t *testing.T, byteLimit int) {
+func checkShaperOutcomes(t *testing.T, hostIndex int, interfaceName string, byteLimit int) {
 	const markCount = 200
 	o := startOverlay(t, overlayConfig{})
-	runCommands(t, o.hosts[1].Namespace, fmt.Sprint("tc qdisc add dev tap0 root tbf rate 400gbit burst 1600 limit ", byteLimit))
+	runCommands(t, o.hosts[hostIndex].Namespace, fmt.Sprint("tc qdisc add dev ", interfaceName, " root tbf rate 400gbit burst 1600 limit ", byteLimit))
 	tuple := o.getFlow(flow.TCP)
 	tuple.SourcePort = 0
 	o.collectors[0].openSampler(tuple.Selector(), markCount, 200)
 	tuple.Network = conformance.Network
-	o.collectors[1].claimFlow(tuple)
+	o.collectors[1].claimFlow("hv0", tuple)
 	// A listener for each connection could not bind, because a child of a parallel test holds the previous one until its exec.
 	var listener net.Listener
 	requireSuccess(t, o.hosts[1].guest.Do(func() (err error) {
@@ -353,10 +354,10 @@ func checkShaperOutcomes(t *testing.T, byteLimit int) {
 	defer listener.Close()
 	// Each new connection starts with a window that overflows the shaper.
 	o.sendUntilMarked(t, markCount, func() { o.sendFirstWindow(t, listener) })
-	receiver := o.collectors[1]
-	dropCount := receiver.countMatchingRecords(pb.EventKind_error, func(logged record) bool { return logged.GetDrop().GetReason() == pb.DropReason_queue_full })
-	if leaveCount := receiver.countRecords(pb.EventKind_leave); dropCount == 0 || dropCount+leaveCount != markCount || receiver.gapCount > 0 {
-		t.Errorf("the receiver has %d gaps, %d leaves and %d drops for a full queue, expected no gap, and some drops among %d outcomes", receiver.gapCount, leaveCount, dropCount, markCount)
+	c := o.collectors[hostIndex]
+	dropCount := c.countMatchingRecords(pb.EventKind_error, func(logged record) bool { return logged.GetDrop().GetReason() == pb.DropReason_queue_full })
+	if leaveCount := c.countRecords(pb.EventKind_leave); dropCount == 0 || dropCount+leaveCount != markCount || c.gapCount > 0 {
+		t.Errorf("the host has %d gaps, %d leaves and %d drops for a full queue, expected no gap, and some drops among %d outcomes", c.gapCount, leaveCount, dropCount, markCount)
 	}
 }
 
@@ -369,19 +370,6 @@ func (o *overlay) sendFirstWindow(t testing.TB, listener net.Listener) {
 	requireSuccess(t, client.(*net.TCPConn).SetLinger(0), server.(*net.TCPConn).SetLinger(0))
 	_, err = client.Write(make([]byte, 9*o.guestMTU))
 	requireSuccess(t, err, client.Close(), server.Close())
-}
-
-func TestBuffersStayWholeBeforeAShortQueue(t *testing.T) {
-	t.Parallel()
-	o := buildOverlay(t, overlayConfig{})
-	_, err := o.hosts[0].Run(nil, strings.Fields("tc qdisc add dev eth0 root pfifo limit 32")...)
-	requireSuccess(t, err)
-	o.startAgents(t)
-	client, server := o.traceFlow(t, flow.TCP, 1)
-	transferData(t, client, server, make([]byte, 8*o.guestMTU))
-	if o.collectors[0].fetch(); len(o.collectors[0].records) > 0 || o.collectors[0].watermark.GetSamplers()[0].GetMatchedCount() < 8 {
-		t.Errorf("the records are %v and the watermark is {%v}, expected 8 matches without a mark", o.collectors[0].records, o.collectors[0].watermark)
-	}
 }
 
 // Without an identification, IPv6 datagrams with one payload have one fingerprint.

@@ -83,7 +83,6 @@ type datapath struct {
 	multipathPeerCount          int
 	receiveDropCount            uint64
 	refreshWarning, markWarning warning
-	splitter                    splitter
 	// needsReconfiguration is set until Open vSwitch has been asked to apply a rate limit that the agent had blocked.
 	needsReconfiguration bool
 
@@ -129,7 +128,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		return err
 	}
 	defer func() { err = errors.Join(err, d.hooks.Close()) }()
-	if d.markReaders.OwnProgramIDs, err = d.hooks.ListProgramIDs(); err != nil {
+	if d.markReaders.OwnProgramIDs, err = d.listOwnProgramIDs(); err != nil {
 		return err
 	}
 	d.paths = pathmtu.NewTable(pathmtu.Config{MinMTU: int(c.minUnderlayMTU), Now: d.clock.Now, StorePath: d.hooks.SetPeer, Logger: d.logger})
@@ -146,7 +145,6 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		}
 	}
 	defer d.detachInterfaces()
-	defer d.removeSplitter()
 	topologyError := d.applyTopology()
 	if errors.Is(topologyError, ovn.ErrUnsupportedHost) || len(d.view.Load().underlays) == 0 {
 		return topologyError

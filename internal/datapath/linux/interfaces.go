@@ -160,6 +160,12 @@ func (d *datapath) applyTopology() error {
 	if err != nil {
 		return err
 	}
+	if !slices.Contains(slices.Collect(maps.Values(roles)), hooks.Tunnel) {
+		// Only the mark's option needs room, so no path is measured.
+		for address := range pathMTUs {
+			pathMTUs[address] = 0
+		}
+	}
 	tunnelPorts, err := listTunnelPorts(roles)
 	if err != nil {
 		return err
@@ -199,7 +205,6 @@ func (d *datapath) applyTopology() error {
 	err = errors.Join(err, d.refreshStackedLinks(view), d.attachInterfaces(view, expected))
 	d.view.Store(view)
 	d.hooks.SetTunnelPorts(tunnelPorts)
-	d.refreshSplitter(roles)
 	for _, port := range removedPorts {
 		d.tracer.RemovePort(port)
 	}

@@ -42,8 +42,6 @@ func (d *datapath) refreshLimitations(refreshError error) {
 				"Packets in plain VXLAN and full-size packets leave without a mark.", "Give the tunnel interfaces a fixed TTL from 32 to 160, such as 64.")
 		}
 	}
-	addIfSet(pb.LimitationTopic_topic_offload, d.splitter.warning.lastText, "TCP buffers of segmentation offload take no marks, so a bulk flow is barely sampled.",
-		"Give the underlay interfaces a queue of 1,000 packets or more, and load the modules veth and macvlan; or turn the offload off in the guests.")
 	if d.nftables == nil {
 		addIfSet(pb.LimitationTopic_topic_firewall, "the agent does not read nftables", "A drop by the host's firewall has no rule.",
 			"Install nft, load the modules nf_tables and nft_meta_bridge, and restart the agent without --nftables=false.")

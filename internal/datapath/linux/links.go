@@ -145,7 +145,7 @@ func describeLinks(links []netlink.Link, described topology, tunnelInterfaces []
 	return layout
 }
 
-// listLinks returns the interfaces, except those of the splitter. The kernel interrupts a listing during which one is added or removed, so that is repeated.
+// listLinks returns the interfaces. The kernel interrupts a listing during which one is added or removed, so that is repeated.
 func listLinks() (links []netlink.Link, err error) {
 	const maxAttemptCount = 20
 	for range maxAttemptCount {
@@ -156,7 +156,7 @@ func listLinks() (links []netlink.Link, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("list the interfaces: %w", err)
 	}
-	return slices.DeleteFunc(links, isSplitterLink), nil
+	return links, nil
 }
 
 // findGroupPolicyTunnel describes a VXLAN interface that copies skb->mark to the group policy of its header, or returns "".

@@ -66,7 +66,7 @@ func TestReceiverLacksExactlyTheListedPacketsThatTheLinkLost(t *testing.T) {
 				o.addFalseMarks(t)
 				claimed := tuple
 				claimed.Network = conformance.Network
-				o.collectors[1].claimFlow(claimed)
+				o.collectors[1].claimFlow("hv0", claimed)
 			}
 			listedCount, missingCount := o.countListedPackets(t, tuple, func() {
 				for index := range uint32(packetCount) {
@@ -117,7 +117,7 @@ func TestFlowCounterHasTheDropsOfItsQueue(t *testing.T) {
 			client, server := o.dialFlow(t, tuple)
 			sendSmall := func() { transferData(t, client, server, []byte("small")) }
 			tuple.Network = conformance.Network
-			o.collectors[1].claimFlow(tuple)
+			o.collectors[1].claimFlow("hv0", tuple)
 			o.collectors[0].openSampler(tuple.Selector(), 1, 200)
 			o.sendUntilMarked(t, 1, sendSmall)
 			for range dropCount {
@@ -153,7 +153,7 @@ func TestFirstLeaveHasThePacketsThatEnteredDuringItsVisit(t *testing.T) {
 			runCommands(t, o.hosts[hostIndex].Namespace, "tc qdisc add dev "+interfaceName+" root tbf rate 8bit burst 1600 limit 1000000")
 			transferData(t, client, server, payload)
 			tuple.Network = conformance.Network
-			o.collectors[1].claimFlow(tuple)
+			o.collectors[1].claimFlow("hv0", tuple)
 			o.collectors[0].openSampler(tuple.Selector(), 1, 200)
 			waitUntil(t, "a packet is marked", func() bool {
 				send()

@@ -23,6 +23,8 @@ import (
 const (
 	// MinMTU is taken to be the least MTU of any path, as IPv6 requires.
 	MinMTU = 1280
+	// RequestIdentification is that of the IPv4 header of each request. A datapath recognizes the ICMP errors about those by it.
+	RequestIdentification = 0x7E5B
 	// A size does not fit if rejectionCount attempts lose the request of that size and none of the control requests after it.
 	// A path that loses half of all round trips then passes for too small less than once in 500,000 tests.
 	rejectionCount = 12
@@ -91,7 +93,7 @@ func (p *prober) close() {
 }
 
 func openProber(ctx context.Context, address netip.Addr) (*prober, error) {
-	// The socket ignores the kernel's own path MTU, so a measurement changes no IPv4 route. A connected socket would get
+	// The socket ignores the kernel's own path MTU, and changes no IPv4 route. A connected socket would get
 	// each ICMP error in place of its next request.
 	network, level, options := "ip4:icmp", unix.IPPROTO_IP, map[int]int{unix.IP_MTU_DISCOVER: unix.IP_PMTUDISC_INTERFACE, unix.IP_HDRINCL: 1}
 	if address.Is6() {
@@ -187,7 +189,7 @@ func (p *prober) sendRequest(size int) (err error) {
 		// The kernel fills in the source address and the checksum.
 		messageType, headerSize = ipv4.ICMPTypeEcho, ipv4.HeaderLen
 		if header, err = (&ipv4.Header{
-			Version: ipv4.Version, Len: ipv4.HeaderLen, TotalLen: size, Flags: ipv4.DontFragment, TTL: 64, Protocol: unix.IPPROTO_ICMP, Dst: p.address.AsSlice(),
+			Version: ipv4.Version, Len: ipv4.HeaderLen, TotalLen: size, ID: RequestIdentification, Flags: ipv4.DontFragment, TTL: 64, Protocol: unix.IPPROTO_ICMP, Dst: p.address.AsSlice(),
 		}).Marshal(); err != nil {
 			return err
 		}

@@ -67,7 +67,7 @@ type Attachment interface {
 	Close() error
 }
 
-// FallbackFilterName is the name of the filters of AttachPersistently, which Attach adds before Linux 6.6.
+// FallbackFilterName is the name of the filters that Attach adds before Linux 6.6.
 const FallbackFilterName = "hoptrace"
 
 // Attach runs program before the other ingress programs of an interface, or after its other egress programs. It uses
@@ -79,14 +79,9 @@ func Attach(program *ebpf.Program, interfaceIndex int, direction Direction) (Att
 	}
 	attached, err := link.AttachTCX(options)
 	if errors.Is(err, ebpf.ErrNotSupported) {
-		return AttachPersistently(program, interfaceIndex, direction)
+		return AttachFilter(program, interfaceIndex, direction, FilterOptions{Name: FallbackFilterName, Priorities: []uint16{7, 6, 5, 4, 3, 2, 1}})
 	}
 	return tcxAttachment{attached}, err
-}
-
-// AttachPersistently is Attach with a filter, which outlives a process that is killed.
-func AttachPersistently(program *ebpf.Program, interfaceIndex int, direction Direction) (Attachment, error) {
-	return AttachFilter(program, interfaceIndex, direction, FilterOptions{Name: FallbackFilterName, Priorities: []uint16{7, 6, 5, 4, 3, 2, 1}})
 }
 
 type tcxAttachment struct{ link.Link }

@@ -88,15 +88,22 @@ func (a assembler) reportBacklogDrop(event, optionOffset bpf.Memory, done bpf.La
 			a.Jump(done)
 		})
 	})
-	a.appendFingerprint(event)
-	a.If(bpf.All(optionOffset.Is(0), hasCompactLifetime(event)), func() {
+	isMarked := a.detectCompactMark(event, func() {})
+	a.appendFingerprints(event, isMarked.Value, bpf.Constant(1))
+	a.Block(func(unmarked bpf.Label) {
+		a.JumpIf(unmarked, optionOffset.IsNot(0), isMarked.Is(0))
 		a.Block(func(unfollowed bpf.Label) {
 			nextTime, now := bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), unfollowed).Field("NextCompactTime"), event.Field("Time")
-			a.JumpIf(unfollowed, nextTime.IsAbove(now.Add(bpf.Constant(compactArrivalBurst))), event.Field("Fingerprint").Is(0), isOffloaded(event))
+			a.JumpIf(unfollowed, nextTime.IsAbove(now.Add(bpf.Constant(compactArrivalBurst))), event.Field("Fingerprint").Is(0), hasMergedMarks(event))
 			a.If(nextTime.IsBelow(now), func() { a.Set(nextTime, now) })
 			a.Set(nextTime, nextTime.Add(bpf.Constant(compactArrivalInterval)))
 			a.Set(event.Field("HasCompactMark"), bpf.Constant(1))
-			a.tryReportEvent(event, Overflowed, done)
+			a.Block(func(reported bpf.Label) {
+				a.tryReportEvent(event, Overflowed, reported)
+				a.Jump(unfollowed)
+			})
+			a.excludeMarkedSegment(event, done)
+			a.Jump(unmarked)
 		})
 		a.AddAtomically(a.getGlobal("UnfollowedCompactCount"), bpf.Constant(1))
 	})

@@ -141,18 +141,27 @@ func (a assembler) reserveCompactKey(event, key, owner bpf.Memory, refused bpf.L
 }
 
 // sendCompactMark gives the compact mark to the tunnel packet of event, which p has parsed and which has the slot found, if
-// that is possible. It ends the program for a buffer that must be split first.
+// that is possible. A TCP buffer gets the outer TTL that selects its marked segment.
 func (a assembler) sendCompactMark(p *parser, event, found bpf.Memory) {
 	a.Block(func(end bpf.Label) {
 		a.JumpIf(end, event.Field("OrdinaryLifetime").Is(0), bpf.Not(event.Field("OuterLifetime").IsAbove(bpf.Constant(maxRouterCount))), mayArriveAsCompact(event))
 		bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), end)
-		a.If(isOffloaded(event), func() { a.splitBuffer(event, end) })
+		lifetime := a.Save(bpf.Constant(mark.CompactTTL))
+		a.If(isOffloaded(event), func() {
+			a.JumpIf(end, bpf.Not(isTCPBuffer(event)))
+			a.noteBufferLayout(p, event, found)
+			firstSequence := bpf.Declare[uint32](a.Builder)
+			p.read(firstSequence, p.offset.Plus(tcpSequenceOffset))
+			a.findBufferLifetime(event, firstSequence.BigEndian(), lifetime, end)
+		})
+		a.hideFromVerifier(lifetime)
 		a.setFingerprint(p, event)
+		a.advanceFingerprint(event)
 		a.JumpIf(end, event.Field("Fingerprint").Is(0))
 		a.Block(func(bpf.Label) {
 			a.reserveCompactKey(event, a.makeCompactKey(tunnelSide, a.hashPacket(event)), a.findOwner(event, found), end)
 		})
-		a.setOuterLifetime(p, event, bpf.Constant(mark.CompactTTL))
+		a.setOuterLifetime(p, event, lifetime.Value)
 		a.JumpIf(end, found.Field("PortPacketHash").Is(0))
 		a.reserveCompactKey(event, a.makeCompactKey(portSide, found.Field("PortPacketHash")), found.Field("Owner"), end)
 	})
@@ -174,7 +183,8 @@ func getTagOwner(tagField bpf.Memory) bpf.Value {
 // confirmCompactMark sets the HasCompactMark of event, which has the slot found and is on its way to a driver, if sendCompactMark has marked it.
 func (a assembler) confirmCompactMark(event, found bpf.Memory) {
 	a.Block(func(end bpf.Label) {
-		a.JumpIf(end, event.Field("OuterLifetime").IsNot(mark.CompactTTL))
+		lifetime := event.Field("OuterLifetime")
+		a.JumpIf(end, bpf.All(lifetime.IsNot(mark.CompactTTL), bpf.Any(found.Field("TCPHeaderOffset").Is(0), bpf.All(lifetime.IsNot(boundaryLifetime), lifetime.IsNot(pushLifetime)))))
 		bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), end)
 		owner := a.findOwner(event, found)
 		use := bpf.Lookup[compactKeyUse](a.Builder, a.tables.compactKeys, a.makeCompactKey(tunnelSide, a.hashPacket(event)), end)
@@ -189,19 +199,15 @@ func hasCompactLifetime(event bpf.Memory) bpf.Condition {
 	return bpf.All(isCompactLifetime(event.Field("OuterLifetime")), event.Field("OrdinaryLifetime").IsNot(0))
 }
 
-// followCompactArrival reports the packet of event, which p has parsed and which has a compact mark, and opens its slot. It
-// jumps to reported if the agent will get that event.
-func (a assembler) followCompactArrival(p *parser, event bpf.Memory, reported bpf.Label) {
+// followCompactArrival reports the packet of event, which has a compact mark, and opens its slot. It jumps to reported if the agent
+// will get that event.
+func (a assembler) followCompactArrival(event bpf.Memory, reported bpf.Label) {
 	a.Block(func(end bpf.Label) {
 		a.Block(func(unfollowed bpf.Label) {
 			a.Block(func(bpf.Label) {
 				nextTime, now := bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), unfollowed).Field("NextCompactTime"), event.Field("Time")
-				// The TTL is part of the tunnel metadata. If it differed, receive offload would let later segments overtake this one.
-				a.If(bpf.Any(bpf.SocketBuffer("SegmentationSize").Is(0), event.Field("Protocol").Is(unix.IPPROTO_TCP)), func() {
-					a.setOuterLifetime(p, event, event.Field("OuterLifetime").Add(event.Field("OrdinaryLifetime")).Plus(-mark.CompactTTL))
-				})
 				// Receive offload may have joined consecutive marked segments, which one slot cannot follow.
-				a.JumpIf(unfollowed, nextTime.IsAbove(now.Add(bpf.Constant(compactArrivalBurst))), event.Field("Fingerprint").Is(0), isOffloaded(event))
+				a.JumpIf(unfollowed, nextTime.IsAbove(now.Add(bpf.Constant(compactArrivalBurst))), event.Field("Fingerprint").Is(0), hasMergedMarks(event))
 				a.If(nextTime.IsBelow(now), func() { a.Set(nextTime, now) })
 				a.Set(nextTime, nextTime.Add(bpf.Constant(compactArrivalInterval)))
 			})
@@ -240,11 +246,21 @@ func (a assembler) countUnseenCompactMark(optionsSize bpf.Value) {
 			readKernel[uint64](a, bpf.Context(), a.kernel.data).Subtract(optionsSize).Plus(-tunnelHeaderSize-headers.Size()))
 		ipv4, ipv6 := bpf.As[ipv4Header](headers, ipv6HeaderSize-ipv4HeaderSize), headers.Field("IPv6")
 		isMarked := func(header bpf.Memory) bpf.Condition {
-			return bpf.All(isCompactLifetime(header.Field("Lifetime")), header.Field("Protocol").Is(unix.IPPROTO_UDP))
+			return bpf.All(isMarkLifetime(header.Field("Lifetime")), header.Field("Protocol").Is(unix.IPPROTO_UDP))
 		}
-		a.JumpIf(end, bpf.Not(bpf.Any(bpf.All(isMarked(ipv4), ipv4.Field("VersionAndSize").Is(plainIPv4)),
-			bpf.All(isMarked(ipv6), ipv6.Field("VersionAndClass").BigEndian().ShiftRight(12).Is(6)))))
-		a.JumpIf(end, getTunnelPort(a.getGlobals(), headers.Field("UDP").Field("DestinationPort").BigEndian()).Field("OrdinaryLifetime").Is(0))
+		lifetime := a.Save(ipv4.Field("Lifetime"))
+		a.If(bpf.Not(bpf.All(isMarked(ipv4), ipv4.Field("VersionAndSize").Is(plainIPv4))), func() {
+			a.JumpIf(end, bpf.Not(isMarked(ipv6)), ipv6.Field("VersionAndClass").BigEndian().ShiftRight(12).IsNot(6))
+			a.Set(lifetime, ipv6.Field("Lifetime"))
+		})
+		ordinaryLifetime := a.Save(getTunnelPort(a.getGlobals(), headers.Field("UDP").Field("DestinationPort").BigEndian()).Field("OrdinaryLifetime"))
+		a.JumpIf(end, ordinaryLifetime.Is(0))
+		a.If(bpf.Not(isCompactLifetime(lifetime)), func() {
+			a.JumpIf(end, bpf.Not(canCarryBufferMarks(ordinaryLifetime)))
+			a.Block(func(unknown bpf.Label) {
+				a.peekAtIP(a.peekInPlace, bpf.Constant(0), portsSize, unknown, func(header, _ bpf.Memory) { a.JumpIf(end, header.Field("Protocol").IsNot(unix.IPPROTO_TCP)) })
+			})
+		})
 		a.AddAtomically(a.getGlobal("UnfollowedCompactCount"), bpf.Constant(1))
 	})
 }

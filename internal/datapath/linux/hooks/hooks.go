@@ -13,13 +13,16 @@
 //	transmit end       the driver accepted it     Sent
 //	drop               anywhere in between        Dropped
 //
-// No program writes to an unmarked packet, and none discards a packet but a probe. A buffer with a marked segment is split.
+// No program redirects, splits or pulls a packet, and none discards one but a probe, or an ICMP error about the agent's own.
+// They write only to the outer headers of a marked
+// packet, or of a TCP buffer with a marked segment.
 package hooks
 
 import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/bits"
 	"net/netip"
 	"slices"
@@ -67,15 +70,12 @@ const (
 	StackedPort
 	// PlainTunnel is a VXLAN interface, or any other Geneve interface.
 	PlainTunnel
-	// Splitter segments each buffer in software, and passes the segments to a SplitterOutput at once.
-	Splitter
-	SplitterOutput
 )
 
 // IsPort reports whether r is Port or StackedPort.
 func (r Role) IsPort() bool { return r == Port || r == StackedPort }
 
-// ProbeFilterName is the name of the tc filter of InstallFilter.
+// ProbeFilterName is the name of the tc filter or the tcx program of InstallFilter.
 const ProbeFilterName = "hoptrace-probes"
 
 // filterPriorities follow those of bpf.Attach, so a running agent sees a packet before the probe filter does.
@@ -157,9 +157,7 @@ func (h *Hooks) load(config Config) (err error) {
 			bpf.Ingress: loadClassifier("ht_tunnel_in", assembler.buildTunnelIngress),
 			bpf.Egress:  loadClassifier("ht_tunnel_out", assembler.buildTunnelEgress),
 		},
-		PlainTunnel:    {bpf.Ingress: loadClassifier("ht_vxlan_in", assembler.buildPlainTunnelIngress)},
-		Splitter:       {bpf.Egress: loadClassifier("ht_split", assembler.buildSplitter)},
-		SplitterOutput: {bpf.Egress: loadClassifier("ht_split_out", assembler.buildSplitterOutput)},
+		PlainTunnel: {bpf.Ingress: loadClassifier("ht_vxlan_in", assembler.buildPlainTunnelIngress)},
 	}
 	h.programs[StackedPort] = h.programs[Port]
 	h.probeFilter = loadClassifier("ht_probes", assembler.buildProbeFilter)
@@ -207,17 +205,19 @@ func (h *Hooks) DetachTracepoints() (err error) {
 	return err
 }
 
-// ListProgramIDs returns the IDs of the programs that Attach runs.
+// ListProgramIDs returns the IDs of the programs that Attach and InstallFilter run.
 func (h *Hooks) ListProgramIDs() (ids []ebpf.ProgramID, err error) {
+	listed := []*ebpf.Program{h.probeFilter}
 	for _, programs := range h.programs {
-		for _, program := range programs {
-			info, err := program.Info()
-			if err != nil {
-				return nil, fmt.Errorf("read the ID of %s: %w", program, err)
-			}
-			id, _ := info.ID() // Every kernel with ring buffers has program IDs.
-			ids = append(ids, id)
+		listed = slices.AppendSeq(listed, maps.Values(programs))
+	}
+	for _, program := range listed {
+		info, err := program.Info()
+		if err != nil {
+			return nil, fmt.Errorf("read the ID of %s: %w", program, err)
 		}
+		id, _ := info.ID() // Every kernel with ring buffers has program IDs.
+		ids = append(ids, id)
 	}
 	return ids, nil
 }
@@ -239,7 +239,7 @@ type Interface struct {
 	index       int
 	attachments []bpf.Attachment
 	role        Role
-	filter      bpf.Attachment
+	filter      bpf.PersistentAttachment
 }
 
 // Attach runs the programs of role on the interface with index.
@@ -248,17 +248,12 @@ func (h *Hooks) Attach(index int, role Role) (*Interface, error) {
 	if err := h.tables.interfaces.Put(uint32(index), role); err != nil {
 		return nil, fmt.Errorf("add to the table of %d interfaces: %w", maxInterfaceCount, err)
 	}
-	attach := bpf.Attach
-	if role == SplitterOutput {
-		// The programs of a killed agent end one by one. This one must return each segment that the Underlay's still redirects.
-		attach = bpf.AttachPersistently
-	}
 	// An ingress qdisc excludes only a filter at the egress, so that is tried before anything changes.
 	for _, direction := range []bpf.Direction{bpf.Egress, bpf.Ingress} {
 		if h.programs[role][direction] == nil {
 			continue
 		}
-		attachment, err := attach(h.programs[role][direction], index, direction)
+		attachment, err := bpf.Attach(h.programs[role][direction], index, direction)
 		if err != nil {
 			attached.Close()
 			return nil, err
@@ -284,11 +279,11 @@ func (h *Hooks) SetLowerInterfaces(indexes []uint32) (err error) {
 	return err
 }
 
-// InstallFilter adds the tc filter that discards probes to an Underlay, unless that has it. The filter outlives Close and the
+// InstallFilter adds the program that discards probes to an Underlay, unless that has it. The filter outlives Close and the
 // process. It is not safe for concurrent use with itself.
 func (i *Interface) InstallFilter() (err error) {
 	if i.role == Underlay && (i.filter == nil || !i.filter.IsAttached()) {
-		i.filter, err = bpf.AttachFilter(i.hooks.probeFilter, i.index, bpf.Ingress, bpf.FilterOptions{Name: ProbeFilterName, Priorities: filterPriorities, AllowsSharedBlock: true})
+		i.filter, err = bpf.AttachPersistently(i.hooks.probeFilter, i.index, bpf.FilterOptions{Name: ProbeFilterName, Priorities: filterPriorities, AllowsSharedBlock: true})
 	}
 	return err
 }

@@ -26,22 +26,10 @@ type kernelLayout struct {
 	routeError, routeFlags int
 	// These are offsets in struct skb_shared_info, net_device and net.
 	segmentationSize, segmentationType, segmentCount, deviceIndex, deviceState, deviceMTU, deviceNamespace, namespaceCookie int
-	queues                                                                                                                  queueLayout
 	drops                                                                                                                   dropLayout
 	// reasonNames and subsystemNames are the enumerators of drop reasons without their prefixes. Their numbers change
 	// between versions.
 	reasonNames, subsystemNames map[uint32]string
-}
-
-// queueLayout leads from a net_device to the lengths of its qdiscs.
-type queueLayout struct {
-	// These are offsets in struct net_device, netdev_queue, Qdisc and ptr_ring.
-	transmitQueues, transmitQueueCount        int
-	qdisc                                     int
-	qdiscFlags, qdiscLength, qdiscPrivateData int
-	ringProducer, ringEntryCount, ringEntries int
-	// These are the sizes of struct netdev_queue and ptr_ring.
-	transmitQueueSize, ringSize int
 }
 
 func loadKernelLayout() (*kernelLayout, error) {
@@ -77,12 +65,6 @@ func loadKernelLayout() (*kernelLayout, error) {
 		deviceMTU: findOffset("net_device", "mtu"), tcIndex: findOffset("sk_buff", "tc_index"),
 		reasonNames:    listEnumerators(types, "skb_drop_reason", "SKB_DROP_REASON_"),
 		subsystemNames: listEnumerators(types, "skb_drop_reason_subsys", "SKB_DROP_REASON_SUBSYS_"),
-	}
-	k.queues = queueLayout{
-		transmitQueues: findOffset("net_device", "_tx"), transmitQueueCount: findOffset("net_device", "real_num_tx_queues"), qdisc: findOffset("netdev_queue", "qdisc"),
-		qdiscFlags: findOffset("Qdisc", "flags"), qdiscLength: findOffset("Qdisc", "q") + findOffset("qdisc_skb_head", "qlen"), qdiscPrivateData: findOffset("Qdisc", "privdata"),
-		ringProducer: findOffset("ptr_ring", "producer"), ringEntryCount: findOffset("ptr_ring", "size"), ringEntries: findOffset("ptr_ring", "queue"),
-		transmitQueueSize: int(findStruct("netdev_queue").Size), ringSize: int(findStruct("ptr_ring").Size),
 	}
 	tunnelInfo := findOffset("metadata_dst", "u")
 	k.drops = dropLayout{

@@ -221,6 +221,8 @@ type slot struct {
 	// EntryPoint is where the packet entered the host. The flow counter there had at least EntryCount once it had counted the packet.
 	EntryPoint Point
 	EntryCount uint64
+	// These describe the TCP header of a buffer that has entered the qdisc of an Underlay, and are 0 otherwise. The offset is from the outer IP header.
+	TCPHeaderOffset, TCPHeaderSize uint32
 }
 
 // globals are the variables that the programs read without a lookup. While a count is 0, they skip its table.
@@ -235,19 +237,19 @@ type globals struct {
 	// These change with each marked packet, so they have a cache line of their own.
 	VisitCount, LastCounterID                 uint64
 	CompactVisitCount, UnfollowedCompactCount uint64
-	// SplitterIndex and MaxQueueLength are the arguments of SetSplitter.
-	SplitterIndex, MaxQueueLength uint64
-	UsesPriority                  uint64
-	_                             uint64
-	RingHeads                     [ringCount]ringHead
-	ChecksumTable                 [256]uint32
-	PrefixMasks                   [maxShapeCount]Tuple
+	UsesPriority                              uint64
+	_                                         [3]uint64
+	RingHeads                                 [ringCount]ringHead
+	ChecksumTable                             [256]uint32
+	PrefixMasks                               [maxShapeCount]Tuple
 	// ScopeUseCounts has the samplers and counters of each interface index or network, modulo its length, and
 	// FlowUseCounts has them by the hash of their flow. See prefilter.go.
 	ScopeUseCounts [1 << 14]uint32
 	FlowUseCounts  [1 << flowHashBitCount]uint32
 	// TunnelPorts is indexed by UDP port.
 	TunnelPorts [1 << 16]TunnelPort
+	// ArrivalLifetimes has the outer TTL of the latest unmarked tunnel packet, or 0, by a hash of its outer source address and port.
+	ArrivalLifetimes [1 << 16]uint8
 }
 
 // flowCounter counts the packets at a Point, from its first marked one on.

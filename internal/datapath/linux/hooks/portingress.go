@@ -51,7 +51,7 @@ func (a assembler) chooseSampler(event bpf.Memory, none bpf.Label) bpf.Memory {
 	a.Set(chosenTime, bpf.Constant(noTime))
 	// Each branch in the loop multiplies the verifier's work.
 	isUnmarkable := a.Save(bpf.Constant(0))
-	a.If(bpf.Any(bpf.All(isOffloaded(event), bpf.Not(a.isSplittable(event))), a.isFollowed(a.getSocketMark())), func() { a.Set(isUnmarkable, bpf.Constant(1)) })
+	a.If(bpf.Any(bpf.All(isOffloaded(event), bpf.Not(hasMarkableSegment(event))), a.isFollowed(a.getSocketMark())), func() { a.Set(isUnmarkable, bpf.Constant(1)) })
 	a.hideFromVerifier(isUnmarkable)
 	a.Repeat(maxMatchCount, func(position bpf.Value, end bpf.Label) {
 		a.JumpIf(end, position.Equals(matches.Field("Count")))
@@ -135,10 +135,10 @@ func (a assembler) markPacket(p *parser, event, chosen bpf.Memory, unmarked bpf.
 	a.requireDistanceFromMark(event, unmarked)
 	a.setFingerprint(p, event)
 	a.hideFromVerifier(event)
-	a.drawSegment(event, chosen)
 	slotPointer, reserved := bpf.Declare[uint64](a.Builder), bpf.Declare[uint64](a.Builder)
 	a.Block(func(markable bpf.Label) {
 		a.Block(func(unmarkable bpf.Label) {
+			a.chooseSegment(event, chosen, unmarkable)
 			a.requireFreePortKey(event, chosen, unmarkable)
 			a.Set(slotPointer, a.findFreeSlot(event, unmarkable).Address())
 			a.Set(reserved, a.Call(asm.FnRingbufReserve, bpf.Map(a.tables.events), bpf.Constant(event.Size()), bpf.Constant(0)))

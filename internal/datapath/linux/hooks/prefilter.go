@@ -159,7 +159,7 @@ func (a assembler) skipTunnelPacketWithoutMark(peek peeker, coversAllPorts bool,
 				a.recognizeEncapsulation(link, tunnel)
 			}
 			a.JumpIf(skip, link.Is(0))
-			a.JumpIf(unknown, isCompactLifetime(header.Field("Lifetime")))
+			a.JumpIf(unknown, isMarkLifetime(header.Field("Lifetime")))
 			a.Set(network, tunnel.Field("Network").BigEndian().ShiftRight(8))
 			a.Set(frameOffset, bpf.Constant(ethernetHeaderSize+header.Size()+udpHeaderSize+tunnelHeaderSize))
 			a.If(link.Is(int32(pb.Link_geneve)), func() {

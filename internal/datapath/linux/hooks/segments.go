@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/cilium/ebpf/asm"
 	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
@@ -33,7 +32,6 @@ type pendingSegment struct {
 
 // segmentState is the state of one CPU.
 type segmentState struct {
-	splitState
 	// PendingCount counts the additions to Pending since that was empty.
 	PendingCount uint64
 	Pending      [maxPendingCount]pendingSegment
@@ -52,11 +50,6 @@ func (e *Event) DescribeMarkedSegment() (size uint16, tcpFlags uint8) {
 
 func isTCPBuffer(event bpf.Memory) bpf.Condition { return event.Field("BufferPayloadSize").IsNot(0) }
 
-// isSplittable reports whether the packet of event is a buffer of which one segment can take a mark.
-func (a assembler) isSplittable(event bpf.Memory) bpf.Condition {
-	return bpf.All(isTCPBuffer(event), a.getGlobal("SplitterIndex").IsNot(0))
-}
-
 func getSegmentPayloadSize(event bpf.Memory) bpf.Value {
 	return event.Field("Size").Subtract(event.Field("HeaderSize"))
 }
@@ -64,20 +57,6 @@ func getSegmentPayloadSize(event bpf.Memory) bpf.Value {
 // getSequenceDistance returns how far the Sequence of later is after that of earlier.
 func getSequenceDistance(earlier, later bpf.Memory) bpf.Value {
 	return later.Field("Sequence").BigEndian().Subtract(earlier.Field("Sequence").BigEndian()).Mask(math.MaxUint32)
-}
-
-// drawSegment makes event, if it is a TCP buffer from a port, describe a random segment that the sampler chosen matches.
-func (a assembler) drawSegment(event, chosen bpf.Memory) {
-	a.If(isTCPBuffer(event), func() {
-		// The last segment may be smaller than the filter allows.
-		candidateCount := a.Save(event.Field("SegmentCount"))
-		a.If(chosen.Field("MinSize").IsAbove(event.Field("HeaderSize")), func() { a.Set(candidateCount, candidateCount.Plus(-1)) })
-		index := a.Save(a.Call(asm.FnGetPrandomU32).Mask(math.MaxUint32).Modulo(candidateCount))
-		offset := index.Multiply(getSegmentPayloadSize(event))
-		a.SetBigEndian(event.Field("Sequence"), event.Field("Sequence").BigEndian().Add(offset))
-		a.Set(event.Field("Fingerprint"), event.Field("Fingerprint").Add(offset))
-		a.Set(event.Field("LaterSegmentCount"), event.Field("SegmentCount").Subtract(index).Plus(-1))
-	})
 }
 
 // requireDistanceFromMark jumps to tooClose if a receiver could join a segment of event, a buffer from a port, with the last marked

@@ -95,6 +95,7 @@ func (a assembler) buildTransmitStart() {
 			a.Block(func(unmarked bpf.Label) {
 				found := a.findOwnSlot(event, socketMark, unmarked)
 				a.setTime(event)
+				a.advanceFingerprint(event)
 				a.confirmCompactMark(event, found)
 			})
 			a.endTransmission(otherTransmission)
@@ -159,7 +160,9 @@ func (a assembler) buildTransmitEnd() {
 		a.If(event.Field("PortIndex").Is(0), func() {
 			// A receiver that claims the flow does not count an unmarked packet whose own TTL is that of a compact mark.
 			a.If(bpf.Any(bpf.Not(mayArriveAsCompact(event)), event.Field("HasCompactMark").IsNot(0)), func() { a.countOnTunnel(event) })
-			a.If(bpf.As[uint8](event.Field("SentMark"), 0).Or(event.Field("HasCompactMark")).Is(0), func() { a.appendFingerprint(event) })
+			a.If(bpf.As[uint8](event.Field("SentMark"), 0).Is(0), func() {
+				a.appendFingerprints(event, event.Field("Time").Value, event.Field("HasCompactMark").Xor(bpf.Constant(1)))
+			})
 		})
 		a.IfElse(event.Field("Time").Is(0), func() { a.countFlow(event) }, func() {
 			a.countMarkedSend(event)
@@ -243,6 +246,7 @@ func (a assembler) describeBuffer(event, found, buffer bpf.Memory, otherSegment 
 			offset, head, tail := readKernel[uint16](a, buffer, a.kernel.networkHeader), readKernel[uint64](a, buffer, a.kernel.head), readKernel[uint32](a, buffer, a.kernel.tail)
 			p := a.newMemoryParser(head.Add(offset), tail.Subtract(offset), failure)
 			p.parsePacket(event, readHeader[uint8](p).ShiftRight(4).Is(4))
+			a.requireMarkedSegment(event, found, buffer, otherSegment)
 			isTCP := event.Field("Protocol").Is(unix.IPPROTO_TCP)
 			a.If(isTCP, func() {
 				length := readKernel[uint64](a, buffer, a.kernel.data)

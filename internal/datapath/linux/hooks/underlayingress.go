@@ -12,6 +12,8 @@ import (
 // The mark's option stays in the header, where it keeps receive offload from merging the packet with its neighbours.
 func (a assembler) buildUnderlayIngress() {
 	a.clearForeignSlot()
+	a.discardMTUProbeError()
+	a.noteArrivalLifetime()
 	a.Block(func(done bpf.Label) {
 		a.skipUntracedArrival(a.peekInPlace, done)
 		event, p := bpf.DeclareZero[Event](a.Builder), a.newClassifierParser(done)
@@ -37,12 +39,20 @@ func (a assembler) buildUnderlayIngress() {
 		a.Block(func(bpf.Label) {
 			a.JumpIf(done, a.Call(asm.FnMapLookupElem, bpf.Map(a.tables.foreignAddresses), event.Field("OuterDestination").Address()).IsNot(0))
 		})
-		a.appendFingerprint(event)
-		a.IfElse(hasCompactLifetime(event), func() {
-			a.hideFromVerifier(event)
+		isMarked := a.detectCompactMark(event, func() { a.restoreOuterLifetime(p, event, headerOffset) })
+		a.appendFingerprints(event, isMarked.Value, bpf.Constant(1))
+		a.Block(func(counted bpf.Label) {
+			a.If(isMarked.Is(0), func() {
+				a.countFlow(event)
+				a.Jump(counted)
+			})
 			describeArrival()
-			a.followCompactArrival(p, event, done)
-		}, func() { a.countFlow(event) })
+			a.Block(func(reported bpf.Label) {
+				a.followCompactArrival(event, reported)
+				a.Jump(counted)
+			})
+			a.excludeMarkedSegment(event, done)
+		})
 		// The agent counts a reported compact mark, unless a trace has claimed it.
 		a.countOnTunnel(event)
 	})

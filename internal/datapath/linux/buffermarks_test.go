@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/link"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -78,20 +80,20 @@ func (o *overlay) stopBackgroundTraffic(t testing.TB) {
 const bufferSegmentCount, queueLimit = 5, 1000
 
 // runQueueTests runs test with a short queue and with one that the segments would overflow.
-func runQueueTests(t *testing.T, test func(t *testing.T, o *overlay, length int, isSplitExpected bool)) {
+func runQueueTests(t *testing.T, test func(t *testing.T, o *overlay, length int)) {
 	for name, length := range map[string]int{"short queue": queueLimit / 10, "nearly full queue": queueLimit - bufferSegmentCount/2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			o := buildOverlay(t, overlayConfig{})
 			o.stopBackgroundTraffic(t)
-			test(t, o, length, length < queueLimit/2)
+			test(t, o, length)
 		})
 	}
 }
 
 // writeBuffer writes one buffer to client once the qdisc of interfaceName has length entries, and returns its data. The agent is
 // paused meanwhile, so that no refresh sees the queue.
-func (o *overlay) writeBuffer(t *testing.T, client net.Conn, interfaceName string, length int, isSplitExpected bool) (sent []byte) {
+func (o *overlay) writeBuffer(t *testing.T, client net.Conn, interfaceName string, length int) (sent []byte) {
 	const maxHeaderSize = 60
 	requireSuccess(t, o.hosts[0].agent.Pause())
 	defer func() { requireSuccess(t, o.hosts[0].agent.SendSignal(unix.SIGCONT)) }()
@@ -101,33 +103,33 @@ func (o *overlay) writeBuffer(t *testing.T, client net.Conn, interfaceName strin
 	_, err := client.Write(sent)
 	requireSuccess(t, err)
 	length, dropCount := o.readQueue(t, interfaceName)
-	if isSplit := length-previousLength >= bufferSegmentCount; dropCount > 0 || length == previousLength || isSplit != isSplitExpected {
-		t.Errorf("the queue grew from %d to %d entries and dropped %d, expected no drop, and a split to be %t", previousLength, length, dropCount, isSplitExpected)
+	if dropCount > 0 || length == previousLength || length-previousLength >= bufferSegmentCount {
+		t.Errorf("the queue grew from %d to %d entries and dropped %d, expected no drop, and whole buffers", previousLength, length, dropCount)
 	}
 	return sent
 }
 
-func TestBufferIsSplitOnlyIfTheQueueHasRoomAtThatMoment(t *testing.T) {
-	runQueueTests(t, func(t *testing.T, o *overlay, length int, isSplitExpected bool) {
+func TestMarkedBufferTakesOneEntryOfAQueue(t *testing.T) {
+	runQueueTests(t, func(t *testing.T, o *overlay, length int) {
 		sender := o.hosts[0]
 		// The shaper sends nothing after its first burst.
 		runCommands(t, sender.Namespace, "tc qdisc add dev eth0 root handle 1: tbf rate 800bit burst 20000 limit 1", fmt.Sprint("tc qdisc add dev eth0 parent 1: pfifo limit ", queueLimit))
 		o.startAgents(t)
 		client, server := o.traceFlow(t, flow.TCP, 1)
-		sent := o.writeBuffer(t, client, "eth0", length, isSplitExpected)
+		sent := o.writeBuffer(t, client, "eth0", length)
 		runCommands(t, sender.Namespace, fmt.Sprint("tc qdisc change dev eth0 root handle 1: tbf rate 10gbit burst 10000000 limit ", queueLimit), "ping -c 1 "+sender.peer.String())
 		receiveData(t, server, sent)
 		c := o.collectors[0]
 		c.fetch()
-		if c.countMatchingRecords(pb.EventKind_leave, func(logged record) bool { return logged.GetHasCompactMark() == isSplitExpected }) != 1 {
-			t.Errorf("the records are %v, expected one leave whose has_compact_mark is %t", c.records, isSplitExpected)
+		if c.countMatchingRecords(pb.EventKind_leave, record.GetHasCompactMark) != 1 {
+			t.Errorf("the records are %v, expected one leave with has_compact_mark", c.records)
 		}
 	})
 }
 
-// pfifo_fast has no single count of its packets. It fills only before a driver that stops its queue, as that of a TAP does.
-func TestBufferIsSplitOnlyIfALocklessQueueHasRoom(t *testing.T) {
-	runQueueTests(t, func(t *testing.T, o *overlay, length int, isSplitExpected bool) {
+// pfifo_fast fills only before a driver that stops its queue, as that of a TAP does.
+func TestMarkedBufferTakesOneEntryOfALocklessQueue(t *testing.T) {
+	runQueueTests(t, func(t *testing.T, o *overlay, length int) {
 		sender, tuple := o.hosts[0], o.getFlow(flow.TCP)
 		const backpressureFlag = 0x80 // IFF_BACKPRESSURE
 		tap := &netlink.Tuntap{LinkAttrs: netlink.LinkAttrs{Name: "stalled"}, Mode: netlink.TUNTAP_MODE_TAP, Flags: backpressureFlag, Queues: 1, NonPersist: true}
@@ -143,6 +145,61 @@ func TestBufferIsSplitOnlyIfALocklessQueueHasRoom(t *testing.T) {
 		if actualLength, _ := o.readQueue(t, "stalled"); actualLength == 0 {
 			t.Skip("the TAP driver of this kernel drops packets instead of stopping its queue")
 		}
-		o.writeBuffer(t, client, "stalled", length, isSplitExpected)
+		o.writeBuffer(t, client, "stalled", length)
 	})
+}
+
+// retainPrograms keeps the programs of an interface of h attached until the test ends, also if its agent exits.
+func retainPrograms(t *testing.T, h *pairedHost, interfaceName string, attachType ebpf.AttachType) {
+	requireSuccess(t, h.Do(func() error {
+		device, err := net.InterfaceByName(interfaceName)
+		if err != nil {
+			return err
+		}
+		attached, err := link.QueryPrograms(link.QueryOptions{Target: device.Index, Attach: attachType})
+		if err != nil || len(attached.Programs) == 0 {
+			return errors.Join(err, errors.New(interfaceName+" has no tcx program"))
+		}
+		linkID, _ := attached.Programs[0].LinkID()
+		retained, err := link.NewFromID(linkID)
+		if err == nil {
+			t.Cleanup(func() { _ = retained.Close() })
+		}
+		return err
+	}))
+}
+
+// The kernel detaches the programs of a killed agent one by one, and waits for an RCU grace period after each.
+func TestBufferThatIsMarkedWhileTheAgentIsKilledIsNotLost(t *testing.T) {
+	o := startOverlay(t, overlayConfig{})
+	sender := o.hosts[0]
+	client, server := o.traceFlow(t, flow.TCP, 1)
+	retainPrograms(t, sender, "tap0", ebpf.AttachTCXIngress)
+	retainPrograms(t, sender, "eth0", ebpf.AttachTCXEgress)
+	sender.agent.Kill()
+	transferData(t, client, server, make([]byte, 4*o.guestMTU))
+	if o.collectors[1].fetch(); o.collectors[1].countRecords(pb.EventKind_arrive) != 1 {
+		t.Errorf("the receiver has the records %v, expected the arrival of the marked segment", o.collectors[1].records)
+	}
+}
+
+func TestReceiverFollowsOnlyTheMarkedSegmentOfABuffer(t *testing.T) {
+	for name, isMerged := range map[string]bool{"single segments": false, "receive offload": true} {
+		t.Run(name, func(t *testing.T) {
+			const markCount = 40
+			t.Parallel()
+			o := buildOverlay(t, overlayConfig{})
+			if isMerged {
+				requireSuccess(t, o.router.RunIP("link set uplink1 gso_max_segs 65535"))
+			}
+			o.startAgents(t)
+			client, server := o.traceFlow(t, flow.TCP, markCount)
+			transferData(t, client, server, []byte{0})
+			o.sendUntilMarked(t, markCount, func() {
+				transferData(t, client, server, make([]byte, 8*o.guestMTU))
+				readSettledConnection(t, client)
+			})
+			o.expectFollowedPackets(t, markCount)
+		})
+	}
 }
