@@ -86,7 +86,7 @@ func (e *event) encode() *pb.Event {
 		Kind: e.kind, HopIndex: uint32(e.hopIndex), Link: e.link, Peer: sanitizeText(e.peer),
 		MarkMissing: e.markMissing || e.hasCompactMark, HasCompactMark: e.hasCompactMark, HopLimit: uint32(e.hopLimit), ConcurrentCount: uint32(e.concurrentCount),
 		ReceiveDelayed: e.receiveDelayExponent > 0, ReceiveDelayExponent: uint32(e.receiveDelayExponent),
-		FragmentOffset: uint32(e.fragmentOffset), FragmentLength: uint32(e.fragmentLength), IsFlooded: e.isFlooded, IsRouted: e.isRouted,
+		FragmentOffset: uint32(e.fragmentOffset), FragmentLength: uint32(e.fragmentLength), IsFlooded: e.isFlooded, IsUnread: e.isUnread, IsRouted: e.isRouted,
 		IsAddressed: e.isAddressed, OuterHeader: e.outerHeader.encode(),
 	}
 	if e.kind == pb.EventKind_error {
@@ -100,7 +100,7 @@ func (d *Drop) encode() *pb.Drop {
 		Reason: d.Reason, Queue: d.Queue, Mtu: d.MTU,
 		RuleId: sanitizeText(d.RuleID), RuleGroup: sanitizeText(d.RuleGroup), RuleText: sanitizeText(d.RuleText),
 		IsRuleUnknown: d.IsRuleUnknown, IsDefaultDeny: d.IsDefaultDeny,
-		RuleName: sanitizeText(d.RuleName), AllowGroups: sanitizeText(d.AllowGroups), Detail: sanitizeText(d.Detail),
+		RuleName: sanitizeText(d.RuleName), AllowGroups: sanitizeText(d.AllowGroups), Detail: sanitizeText(d.Detail), TunnelPeer: sanitizeText(d.TunnelPeer),
 	}
 }
 

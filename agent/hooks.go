@@ -29,6 +29,8 @@ type Packet struct {
 	// IsAddressed is set for ArriveFromTunnel if the frame's destination is this switch, or known to be behind its external
 	// port. Without it, a gateway's outcome says nothing about a packet that was flooded to it.
 	IsAddressed bool
+	// IsUnread is set for a leave to a VM's port whose guest has stopped reading, as while it is paused. That is no delivery.
+	IsUnread bool
 	// IsCountedAsUnmarked is set for LeaveToTunnel of a packet that lost its mark, if the datapath reports the sent bytes in
 	// another call, as an unmarked packet. This call then only logs it.
 	IsCountedAsUnmarked bool
@@ -76,6 +78,7 @@ type Drop struct {
 	RuleName, AllowGroups       string
 	IsDefaultDeny               bool
 	Detail                      string
+	TunnelPeer                  string
 }
 
 // ArriveFromPort is called for each packet from a VM or from outside the cloud, before any ACL. It may mark the packet.
@@ -245,7 +248,7 @@ func (a *Agent) handleLeave(visit Visit, peer string, link pb.Link, sentMark []b
 	if !visit.IsLogged() {
 		return
 	}
-	departure := event{kind: pb.EventKind_leave, link: link, peer: peer, isFlooded: packet.IsFlooded && link != pb.Link_vm_port, concurrentCount: packet.ConcurrentCount}
+	departure := event{kind: pb.EventKind_leave, link: link, peer: peer, isFlooded: packet.IsFlooded && link != pb.Link_vm_port, isUnread: packet.IsUnread, concurrentCount: packet.ConcurrentCount}
 	if !departure.isAtPort() {
 		parsed, err := mark.Parse(sentMark)
 		departure.hasCompactMark = sentMark == nil && a.isSentCompact(visit, packet) && packet.getFingerprint() != 0

@@ -22,17 +22,17 @@ const (
 
 // event is a pb.Event.
 type event struct {
-	kind                             pb.EventKind
-	hopIndex                         uint8
-	receiveDelayExponent, hopLimit   uint8
-	markMissing, isFlooded, isRouted bool
-	isAddressed, hasCompactMark      bool
-	fragmentOffset, fragmentLength   uint16
-	concurrentCount                  uint16
-	link                             pb.Link
-	peer                             string
-	outerHeader                      outerHeaderHandle
-	drop                             Drop
+	kind                                       pb.EventKind
+	hopIndex                                   uint8
+	receiveDelayExponent, hopLimit             uint8
+	markMissing, isFlooded, isRouted, isUnread bool
+	isAddressed, hasCompactMark                bool
+	fragmentOffset, fragmentLength             uint16
+	concurrentCount                            uint16
+	link                                       pb.Link
+	peer                                       string
+	outerHeader                                outerHeaderHandle
+	drop                                       Drop
 }
 
 // gap is a pb.Gap. It lies before the stored record at position.

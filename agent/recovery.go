@@ -119,13 +119,14 @@ func decodeEvent(message *pb.Event) event {
 	return event{
 		kind: message.GetKind(), hopIndex: uint8(message.GetHopIndex()), link: message.GetLink(), peer: message.GetPeer(),
 		markMissing: message.GetMarkMissing() && !message.GetHasCompactMark(), hasCompactMark: message.GetHasCompactMark(), hopLimit: uint8(message.GetHopLimit()),
-		isFlooded: message.GetIsFlooded(), receiveDelayExponent: uint8(message.GetReceiveDelayExponent()),
+		isFlooded: message.GetIsFlooded(), isUnread: message.GetIsUnread(), receiveDelayExponent: uint8(message.GetReceiveDelayExponent()),
 		concurrentCount: uint16(message.GetConcurrentCount()), isAddressed: message.GetIsAddressed(), outerHeader: decodeOuterHeader(message.GetOuterHeader()),
 		isRouted: message.GetIsRouted(), fragmentOffset: uint16(message.GetFragmentOffset()), fragmentLength: uint16(message.GetFragmentLength()),
 		drop: Drop{
 			Reason: drop.GetReason(), Queue: drop.GetQueue(), MTU: drop.GetMtu(), IsRuleUnknown: drop.GetIsRuleUnknown(),
 			RuleID: drop.GetRuleId(), RuleGroup: drop.GetRuleGroup(), RuleText: drop.GetRuleText(),
 			RuleName: drop.GetRuleName(), IsDefaultDeny: drop.GetIsDefaultDeny(), AllowGroups: drop.GetAllowGroups(), Detail: drop.GetDetail(),
+			TunnelPeer: drop.GetTunnelPeer(),
 		},
 	}
 }

@@ -1522,6 +1522,10 @@ components:
           title: outer_header
           description: Set on a leave to a tunnel, if the switch knows it. Evidence has it in link_headers instead.
           $ref: '#/components/schemas/hoptrace.v1.OuterHeader'
+        is_unread:
+          type: boolean
+          title: is_unread
+          description: Set on a leave to a VM's port whose guest has read no packet for over 1 s, although earlier ones wait for it.
       title: Event
       additionalProperties: false
       description: Event is the part of a record that many packets of a trace share.

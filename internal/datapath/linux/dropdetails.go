@@ -48,6 +48,8 @@ func (d *datapath) refineDrop(drop *agent.Drop, v *visit, held *heldDrop, name s
 			drop.Detail = describeShaper(int(held.InterfaceIndex))
 		}
 		return
+	case drop.Reason == pb.DropReason_no_neighbor && isOuter:
+		drop.TunnelPeer = d.view.Load().peers.GetSwitchID(held.Destination.Get())
 	case drop.Reason == pb.DropReason_bad_checksum && isOuter:
 		drop.Reason = pb.DropReason_bad_tunnel_checksum
 	case drop.Reason == pb.DropReason_taken_by_host && isOuter:

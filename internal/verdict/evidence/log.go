@@ -48,7 +48,8 @@ type eventKey struct {
 	isAddressed, hasCompactMark                bool
 	peer, ruleID, ruleGroup, ruleText          string
 	isDefaultDeny                              bool
-	ruleName, allowGroups, detail              string
+	ruleName, allowGroups, detail, tunnelPeer  string
+	isUnread                                   bool
 }
 
 // eventTraits is what the summary reads of an event for each record.
@@ -322,6 +323,7 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 		reason: drop.GetReason(), queue: drop.GetQueue(), mtu: drop.GetMtu(), isRuleUnknown: drop.GetIsRuleUnknown(),
 		ruleID: drop.GetRuleId(), ruleGroup: drop.GetRuleGroup(), ruleText: drop.GetRuleText(),
 		ruleName: drop.GetRuleName(), isDefaultDeny: drop.GetIsDefaultDeny(), allowGroups: drop.GetAllowGroups(), detail: drop.GetDetail(),
+		tunnelPeer: drop.GetTunnelPeer(), isUnread: event.GetIsUnread(),
 	}
 	if key.hasCompactMark {
 		// A later hop could get no higher index.

@@ -855,7 +855,9 @@ type Event struct {
 	// Set by collectors on a leave: the hop logged this switch as the peer, and an AddressPeriod shows that peer had its address.
 	AddressedSwitchId string `protobuf:"bytes,131,opt,name=addressed_switch_id,json=addressedSwitchId,proto3" json:"addressed_switch_id,omitempty"`
 	// Set on a leave to a tunnel, if the switch knows it. Evidence has it in link_headers instead.
-	OuterHeader   *OuterHeader `protobuf:"bytes,350,opt,name=outer_header,json=outerHeader,proto3" json:"outer_header,omitempty"`
+	OuterHeader *OuterHeader `protobuf:"bytes,350,opt,name=outer_header,json=outerHeader,proto3" json:"outer_header,omitempty"`
+	// Set on a leave to a VM's port whose guest has read no packet for over 1 s, although earlier ones wait for it.
+	IsUnread      bool `protobuf:"varint,440,opt,name=is_unread,json=isUnread,proto3" json:"is_unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,6 +1016,13 @@ func (x *Event) GetOuterHeader() *OuterHeader {
 		return x.OuterHeader
 	}
 	return nil
+}
+
+func (x *Event) GetIsUnread() bool {
+	if x != nil {
+		return x.IsUnread
+	}
+	return false
 }
 
 // Gap declares records that were numbered and then discarded. A later Gap with the same
@@ -2724,7 +2733,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\fallow_groups\x18\x16 \x01(\tR\vallowGroups\x12\x17\n" +
 	"\x06detail\x18\x91\x01 \x01(\tR\x06detail\x12 \n" +
 	"\vtunnel_peer\x18\xb8\x03 \x01(\tR\n" +
-	"tunnelPeer\"\xc9\x05\n" +
+	"tunnelPeer\"\xe7\x05\n" +
 	"\x05Event\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hoptrace.v1.EventKindR\x04kind\x12\x1b\n" +
 	"\thop_index\x18\x02 \x01(\rR\bhopIndex\x12%\n" +
@@ -2745,7 +2754,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\thop_limit\x18\xb6\x02 \x01(\rR\bhopLimit\x12*\n" +
 	"\x10concurrent_count\x18\xb7\x02 \x01(\rR\x0fconcurrentCount\x12/\n" +
 	"\x13addressed_switch_id\x18\x83\x01 \x01(\tR\x11addressedSwitchId\x12<\n" +
-	"\fouter_header\x18\xde\x02 \x01(\v2\x18.hoptrace.v1.OuterHeaderR\vouterHeader\"\xef\x02\n" +
+	"\fouter_header\x18\xde\x02 \x01(\v2\x18.hoptrace.v1.OuterHeaderR\vouterHeader\x12\x1c\n" +
+	"\tis_unread\x18\xb8\x03 \x01(\bR\bisUnread\"\xef\x02\n" +
 	"\x03Gap\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\rR\rfirstSequence\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x12\x1d\n" +

@@ -141,6 +141,7 @@ func generalizeSite(site, other *pb.LossSite) {
 	if !proto.Equal(site.GetDrop(), other.GetDrop()) && site.GetDrop() != nil {
 		site.Drop = proto.CloneOf(site.GetDrop()) // It may be part of a verdict.
 		keepIfEqual(&site.Drop.Queue, other.GetDrop().GetQueue())
+		keepIfEqual(&site.Drop.TunnelPeer, other.GetDrop().GetTunnelPeer())
 		keepIfEqual(&site.Drop.Mtu, other.GetDrop().GetMtu())
 		keepIfEqual(&site.Drop.RuleText, other.GetDrop().GetRuleText())
 		keepIfEqual(&site.Drop.RuleName, other.GetDrop().GetRuleName())
