@@ -96,6 +96,8 @@ type restoreSession struct {
 	head     *pb.ArchiveHead
 	// backupHistory is the new value of layout.BackupHistoryKey.
 	backupHistory string
+	// inventoryValues are written last. Controllers follow that key, and would keep the buckets that it precedes as empty.
+	inventoryValues []layout.KeyValue
 	// clockReading dates the restored traces.
 	clockReading store.ClockReading
 	// isVerified is set once the checksum of the backup has matched.
@@ -222,7 +224,8 @@ func (r *restoreSession) warnOfAbsentControllers(names []string) {
 func (r *restoreSession) loadRecord(ctx context.Context, record *pb.BackupRecord) error {
 	switch content := record.GetContent().(type) {
 	case *pb.BackupRecord_Inventory:
-		return r.putValues(ctx, store.ListInventoryValues(content.Inventory)...)
+		r.inventoryValues = store.ListInventoryValues(content.Inventory)
+		return nil
 	case *pb.BackupRecord_Value:
 		return r.loadValue(ctx, string(content.Value.GetKey()), content.Value.GetValue())
 	case *pb.BackupRecord_Archived:
@@ -346,6 +349,8 @@ func (r *restoreSession) finish(ctx context.Context) error {
 	r.head.RestoredEndPosition = r.head.GetEndPosition()
 	writes := append(newManifestPuts(r.head), clientv3.OpPut(layout.TagSpaceKey, r.tagSpace), clientv3.OpDelete(layout.TagCounterKey), clientv3.OpDelete(layout.TagSkipKey),
 		clientv3.OpPut(layout.BackupHistoryKey, r.backupHistory), clientv3.OpPut(layout.FormatKey, layout.FormatVersion))
+	inventoryPuts, _ := kv.NewPuts(r.inventoryValues)
+	writes = append(writes, inventoryPuts...)
 	for _, name := range r.config.WebhookCursorNames {
 		writes = append(writes, clientv3.OpPut(layout.WebhookPrefix+name, layout.RestoredWebhookCursor))
 	}
