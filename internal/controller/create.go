@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/curiocloud/hoptrace/internal/security/auth"
@@ -92,20 +91,14 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 		return nil, false, err
 	}
 	defer c.submissions.release(from)
-	resolve := func(readInventory func(context.Context) (*store.Inventory, error)) (store.NewTrace, error) {
-		current, err := readInventory(ctx)
-		if err != nil {
-			return store.NewTrace{}, err
-		}
-		defer current.BorrowBuffers()()
-		current.RestrictToTenants(caller.Tenants)
-		return limits.resolveRequest(ctx, current, proto.CloneOf(request), selector)
-	}
-	// A refusal must not rest on an inventory that lacks an acknowledged change.
-	submission, err := resolve(c.store.ReadRecentInventory)
+	current, err := c.store.ReadSharedInventory(ctx)
 	if err != nil {
-		submission, err = resolve(c.store.ReadInventory)
+		return nil, false, err
 	}
+	returnBuffers := current.BorrowBuffers()
+	current.RestrictToTenants(caller.Tenants)
+	submission, err := limits.resolveRequest(ctx, current, request, selector)
+	returnBuffers()
 	if err != nil {
 		return nil, false, err
 	}

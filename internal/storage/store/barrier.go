@@ -28,6 +28,8 @@ type barrierRound struct {
 	done    chan struct{}
 	version version
 	err     error
+	// inventoryRevision is that of the inventory's last change.
+	inventoryRevision int64
 	// version has every write that returned before startTime.
 	startTime time.Time
 }
@@ -70,9 +72,10 @@ func (s *Store) runBarrier(ctx context.Context) {
 		b.next, round.startTime = nil, time.Now()
 		b.mutex.Unlock()
 		// Read repeats its request by itself. With a timeout, a member whose rounds take longer would answer no caller.
-		response, err := s.Read(ctx, clientv3.OpGet(layout.TagSpaceKey))
+		response, err := s.Read(ctx, clientv3.OpGet(layout.TagSpaceKey), clientv3.OpGet(layout.InventoryKey, clientv3.WithKeysOnly()))
 		if round.err = err; err == nil {
 			round.version = version{response.Header.Revision, string(kv.GetValue(response.Responses[0]))}
+			round.inventoryRevision = kv.GetKeyValue(response.Responses[1]).GetModRevision()
 			b.mutex.Lock()
 			b.latest = round
 			b.mutex.Unlock()
@@ -83,9 +86,29 @@ func (s *Store) runBarrier(ctx context.Context) {
 
 // readVersion returns a version with every write that returned before the call, or before the time of WithCallStart. It retries until ctx ends.
 func (s *Store) readVersion(ctx context.Context) (version, error) {
+	round, err := s.waitForRound(ctx)
+	if err != nil {
+		return version{}, err
+	}
+	return round.version, nil
+}
+
+// ReadSharedInventory is ReadInventory for frequent callers, who share their quorum rounds.
+func (s *Store) ReadSharedInventory(ctx context.Context) (*Inventory, error) {
+	round, err := s.waitForRound(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if recent, err := s.ReadRecentInventory(ctx); err == nil && recent.headModRevision >= round.inventoryRevision {
+		return recent, nil
+	}
+	return s.ReadInventory(ctx)
+}
+
+func (s *Store) waitForRound(ctx context.Context) (*barrierRound, error) {
 	b := &s.barrier
 	if round := b.findFinishedRound(ctx); round != nil {
-		return round.version, nil
+		return round, nil
 	}
 	b.mutex.Lock()
 	if b.next == nil {
@@ -96,11 +119,11 @@ func (s *Store) readVersion(ctx context.Context) (version, error) {
 	b.mutex.Unlock()
 	select {
 	case <-round.done:
-		return round.version, round.err
+		return round, round.err
 	case <-ctx.Done():
-		return version{}, kv.WrapContextError(ctx)
+		return nil, kv.WrapContextError(ctx)
 	case <-s.Closed():
-		return version{}, kv.ErrClosed
+		return nil, kv.ErrClosed
 	}
 }
 
