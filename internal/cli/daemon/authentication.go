@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"github.com/curiocloud/hoptrace/internal/security/auth"
+	"github.com/curiocloud/hoptrace/internal/util/externalproxy"
 )
 
 const oidcTimeout = 5 * time.Second
@@ -94,6 +95,7 @@ func (o *authenticationOptions) newOIDC(logger *slog.Logger) (*auth.OIDC, error)
 	if err != nil {
 		return nil, fmt.Errorf("--oidc-ca-file: %w", err)
 	}
+	roundTripper.Proxy = externalproxy.Select
 	config.HTTPClient = &http.Client{Transport: roundTripper, Timeout: oidcTimeout}
 	return auth.NewOIDC(config)
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/storage/archive/objects"
 	"github.com/curiocloud/hoptrace/internal/storage/etcdserver"
 	"github.com/curiocloud/hoptrace/internal/storage/store"
+	"github.com/curiocloud/hoptrace/internal/util/externalproxy"
 	"github.com/curiocloud/hoptrace/internal/util/processors"
 	"github.com/curiocloud/hoptrace/internal/version"
 	"github.com/curiocloud/hoptrace/proto/hoptrace/v1/hoptracev1connect"
@@ -66,6 +67,9 @@ type controllerProcess struct {
 }
 
 func newControllerProcess(options *controllerOptions, command *cobra.Command) (*controllerProcess, error) {
+	if err := externalproxy.DisableDefault(); err != nil {
+		return nil, err
+	}
 	if err := options.limits.Validate(); err != nil {
 		return nil, err
 	}

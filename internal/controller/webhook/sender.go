@@ -22,6 +22,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/curiocloud/hoptrace/internal/util/contexttime"
+	"github.com/curiocloud/hoptrace/internal/util/externalproxy"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -62,7 +63,7 @@ type sender struct {
 func newSender(destination *Destination, logger *slog.Logger, metrics *Metrics) *sender {
 	client := &http.Client{
 		Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, TLSClientConfig: destination.tlsConfig, MaxIdleConnsPerHost: maxRequestCount, IdleConnTimeout: time.Minute,
+			Proxy: externalproxy.Select, TLSClientConfig: destination.tlsConfig, MaxIdleConnsPerHost: maxRequestCount, IdleConnTimeout: time.Minute,
 		},
 		// A redirect would send tenants' data to an address that no admin has named.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

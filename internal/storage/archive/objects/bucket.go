@@ -12,6 +12,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/curiocloud/hoptrace/internal/util/externalproxy"
 )
 
 // Bucket keeps the files in an S3-compatible store, which all controllers share.
@@ -55,6 +57,7 @@ func NewBucket(config BucketConfig) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport.Proxy = externalproxy.Select
 	// The callers repeat what must succeed, and a read should fail quickly.
 	client, err := minio.NewCore(parsed.Host, &minio.Options{
 		Creds: signer, Secure: parsed.Scheme == "https", Region: config.Region, MaxRetries: 2, Transport: listingValidator{transport},
