@@ -14,7 +14,7 @@ initial-cluster:
   ctl-3: ctl-3.example.net:7380
 
 token-file: /etc/hoptrace/tokens
-# audit-log: /var/lib/hoptrace/audit.log
+# audit-log: /var/log/hoptrace/audit.log
 
 # archive-url: https://s3.example.net/hoptrace/archive
 # archive-credentials-file: /etc/hoptrace/archive-credentials
