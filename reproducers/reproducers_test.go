@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,11 +26,13 @@ import (
 
 const (
 	scriptTimeout = 15 * time.Minute
-	// bugExitCode is the exit code of a script that shows its bug. Any other but 0 is an error of the harness.
-	bugExitCode = 1
+	// bugExitCode is the exit code of a script that shows its bug, and prints a bugLine. Any other but 0 is an error of the harness.
+	bugExitCode, harnessErrorExitCode = 1, 2
 	// Some bugs show by chance, so an open one counts as gone only if maxAttemptCount runs miss it. A fixed one runs once.
 	maxAttemptCount = 5
 )
+
+var bugLine = regexp.MustCompile(`(?m)^BUG: `)
 
 // readLines returns the lines of an optional file.
 func readLines(t *testing.T, directory, name string) []string {
@@ -87,7 +90,12 @@ func (s script) run(t *testing.T) (int, []byte) {
 		t.Fatal(err)
 	}
 	t.Logf("CPU time: %.1f s", (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds())
-	return command.ProcessState.ExitCode(), bytes.TrimSpace(output)
+	output = bytes.TrimSpace(output)
+	// Python also exits with bugExitCode if the script does not load.
+	if exitCode := command.ProcessState.ExitCode(); exitCode != bugExitCode || bugLine.Match(output) {
+		return exitCode, output
+	}
+	return harnessErrorExitCode, output
 }
 
 func (s script) check(t *testing.T) {

@@ -186,6 +186,13 @@ class Load:
             self.deployment.command_lines[name] += self.bucket_arguments
         self.restart_all()
 
+    def import_fleet(self):
+        """The clients' switches then share the inventory with 40,000 others, and 300,000 VMs."""
+        lines = [f"switch,hv-{index},127.1.{index >> 8}.{index & 255}:7444\nnetwork,net-{index},,tenant-{index}\n" for index in range(40_000)]
+        lines += [f"nic,,,,guest-{index},eth0,hv-{index % 40_000},net-{index % 40_000},10.0.0.{2 + index // 40_000}\n" for index in range(300_000)]
+        (self.deployment.directory / "fleet.csv").write_text("kind,id,agent_address,tenant,vm,name,switch_id,network_id,addresses\n" + "".join(lines))
+        self.run_command("inventory", "import", "fleet.csv", "--source", "fleet")
+
     def replace_disks(self):
         for name in self.names:
             self.deployment.stop_process(name)
@@ -221,7 +228,8 @@ class Load:
 PROCEDURES = {"upgrade": Load.upgrade_nodes, "add": Load.add_member, "remove": Load.remove_member, "disks": Load.replace_disks,
               "renew": Load.renew_certificates, "crash": Load.restart_all, "restore": Load.restore_backup,
               "add-absent": Load.add_absent_member, "remove-absent": Load.remove_absent_member, "restart": Load.restart_controllers, "readd": Load.readd_member,
-              "move": Load.move_member, "reissue": Load.reissue_certificates, "expire": Load.expire_certificates, "bucket": Load.move_to_bucket}
+              "move": Load.move_member, "reissue": Load.reissue_certificates, "expire": Load.expire_certificates, "bucket": Load.move_to_bucket,
+              "fleet": Load.import_fleet}
 
 
 def main():
