@@ -12,6 +12,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent/wire"
 	"github.com/curiocloud/hoptrace/internal/security/pki"
 	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -43,7 +44,7 @@ func TestCollectorWithAStuckLoopEndsItsSessionUntilTheLoopRuns(t *testing.T) {
 	}
 	session := acceptSession()
 	exchangeTick := func() error {
-		return errors.Join(session.Send(&pb.ControllerMessage{Tick: &pb.Tick{}}), session.Receive(&pb.CollectorReport{}))
+		return errors.Join(session.Send(&pb.ControllerMessage{Tick: &pb.Tick{MaxEvidenceFormat: fact.FormatVersion}}), session.Receive(&pb.CollectorReport{}))
 	}
 	check(t, exchangeTick())
 

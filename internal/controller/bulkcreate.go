@@ -29,7 +29,9 @@ func (c *Controller) CreateTraces(ctx context.Context, request *connect.Request[
 	var creations sync.WaitGroup
 	for index, single := range requests {
 		creations.Go(func() {
-			response, err := c.CreateTrace(ctx, connect.NewRequest(single))
+			response, err := callRecovering(c, func() (*connect.Response[pb.CreateTraceResponse], error) {
+				return c.CreateTrace(ctx, connect.NewRequest(single))
+			})
 			c.metrics.observeCall(hoptracev1connect.TraceServiceCreateTraceProcedure, startTime, err)
 			if err != nil {
 				results[index] = &pb.CreateTraceResult{Error: describeError(err)}

@@ -55,7 +55,7 @@ func (c *Controller) ListDrops(ctx context.Context, request *connect.Request[pb.
 	var reads errgroup.Group
 	for index, source := range sources {
 		reads.Go(func() (err error) {
-			response.Histories[index], err = c.readDropHistory(ctx, request.Msg, source)
+			response.Histories[index], err = callRecovering(c, func() (*pb.DropHistory, error) { return c.readDropHistory(ctx, request.Msg, source) })
 			return err
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"strconv"
 	"time"
 
@@ -56,4 +57,16 @@ func (c *Controller) convertError(ctx context.Context, err error) error {
 	}
 	c.config.Logger.Error("request failed", "error", err)
 	return connect.NewError(connect.CodeInternal, err)
+}
+
+// callRecovering returns a panic of call as an error. net/http does that only in a handler's own goroutine, and the caller would
+// repeat its request at each controller.
+func callRecovering[Result any](c *Controller, call func() (Result, error)) (result Result, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.config.Logger.Error("a request has panicked", "cause", cause, "stack", string(debug.Stack()))
+			err = connect.NewError(connect.CodeInternal, errors.New("the request has met a defect of the controller, whose log has the details"))
+		}
+	}()
+	return call()
 }

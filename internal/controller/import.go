@@ -181,6 +181,8 @@ func newContestedNetworksError(networks []*pb.Network) error {
 	return err
 }
 
+const maxListedRemovalCount = 6
+
 // describeImport compares entries and not only their number, because the file of another cluster may have as many. counts
 // are those of the import alone.
 func describeImport(differences table.Differences, current *store.Inventory, merge *table.Merge, counts table.Counts) *pb.ImportInventoryResponse {
@@ -201,6 +203,16 @@ func describeImport(differences table.Differences, current *store.Inventory, mer
 		Switches: describe("switches", differences.Switches, stored.SwitchCount-kept.SwitchCount, counts.SwitchCount),
 		Networks: describe("networks", differences.Networks, stored.NetworkCount-kept.NetworkCount, counts.NetworkCount),
 		Nics:     describe("NICs", differences.NICs, stored.NICCount-kept.NICCount, counts.NICCount),
+	}
+	// A large source must not hide the loss of a small one.
+	if len(largeRemovals) == 0 {
+		for key, removal := range merge.Removals {
+			if removal.RemovedCount*100 > removal.StoredCount*maxRemovedPercent && removal.RemovedCount > 1 {
+				largeRemovals = append(largeRemovals, fmt.Sprintf("%d of %d %s of source %q", removal.RemovedCount, removal.StoredCount, key.Kind, key.Source))
+			}
+		}
+		slices.Sort(largeRemovals)
+		largeRemovals = largeRemovals[:min(len(largeRemovals), maxListedRemovalCount)]
 	}
 	if merge.TakenCount > 0 {
 		largeRemovals = append(largeRemovals, fmt.Sprintf("entries of other sources that have the names of its own (%d, such as %s)", merge.TakenCount, merge.FirstTaken))

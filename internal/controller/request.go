@@ -64,6 +64,10 @@ func parseFlow(message *pb.Flow) (flow.Selector, error) {
 		message = proto.CloneOf(message)
 		message.SourceAddress = netip.PrefixFrom(address, 0).Masked().String()
 	}
+	if message.GetProtocol() == "" {
+		message = proto.CloneOf(message)
+		message.Protocol = flow.AnyProtocolName
+	}
 	selector, err := flow.SelectorFromProto(message)
 	if selector.Protocol == flow.ICMP && !selector.Source.Addr().Is4() || selector.Protocol == flow.ICMPv6 && selector.Source.Addr().Is4() {
 		return flow.Selector{}, fmt.Errorf("protocol is %s with source_address %s, expected icmp for IPv4 and icmpv6 for IPv6", selector.Protocol, message.GetSourceAddress())

@@ -70,8 +70,17 @@ func TestInteractiveTraceIsAdvancedAndSentBeforeAFlood(t *testing.T) {
 	for iterationCount := 0; iterationCount < floodCount && hasMoreWork; iterationCount++ {
 		hasMoreWork = w.RunIteration(false)
 	}
-	if w.runFor(time.Second); len(agent.statuses) <= floodCount {
-		t.Errorf("%d requests were sent in the end, expected over %d", len(agent.statuses), floodCount)
+	// The agent has answered none, so the last requests wait for the window.
+	w.runFor(time.Second)
+	requestedTags := map[uint64]bool{}
+	for _, status := range agent.statuses {
+		requestedTags[status.GetTag()] = true
+	}
+	for tag := range w.links["host-1"].queue.replaceable {
+		requestedTags[tag] = true
+	}
+	if len(agent.statuses) <= floodCount/2 || len(requestedTags) <= floodCount {
+		t.Errorf("%d requests were sent in the end, and %d traces have made one; expected most, and over %d", len(agent.statuses), len(requestedTags), floodCount)
 	}
 }
 

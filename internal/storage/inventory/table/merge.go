@@ -29,6 +29,8 @@ type Merge struct {
 	// TakenCount is the number of imported entries that replace one of another named source. FirstTaken describes one.
 	TakenCount int
 	FirstTaken string
+	// Removals has an entry for each kind of entry of each replaced source. It is empty unless there are several sources.
+	Removals map[SourceKind]Removal
 	// ContestedNetworks are those of other sources that the import would give to another tenant, together with kept NICs.
 	ContestedNetworks []*pb.Network
 
@@ -43,7 +45,7 @@ type Merge struct {
 // MergeImport returns the inventory that results if imported, which has counts, replaces the entries of v whose source
 // isReplaced, and those with the name of one of its own. The caller must call Close unless there is an error.
 func (v *View) MergeImport(ctx context.Context, imported *Buckets, counts Counts, isReplaced map[string]bool) (*Merge, error) {
-	m := &Merge{Buckets: imported, Counts: counts, imported: imported, isReplaced: isReplaced, transferredNetworks: map[string]*pb.Network{}}
+	m := &Merge{Buckets: imported, Counts: counts, imported: imported, isReplaced: isReplaced, Removals: map[SourceKind]Removal{}, transferredNetworks: map[string]*pb.Network{}}
 	var err error
 	for _, table := range entryTables {
 		if err == nil {
@@ -87,7 +89,7 @@ func (m *Merge) keepEntries(table hashTable, id BucketID, bucket []byte) (err er
 	var kept []byte
 	for key, value := range iterateRecords(bucket) {
 		source := getStringField(value, sourceField)
-		if m.isReplaced[source] {
+		if m.isReplaced[source] && len(m.isReplaced) == 1 {
 			continue
 		}
 		if imported == nil {
@@ -96,6 +98,10 @@ func (m *Merge) keepEntries(table hashTable, id BucketID, bucket []byte) (err er
 			}
 		}
 		name := table.getEntryKey(key, value)
+		if m.isReplaced[source] {
+			m.countReplaced(table, source, imported[name] == nil)
+			continue
+		}
 		if imported[name] == nil {
 			kept = appendRecord(kept, string(key), value)
 			continue
@@ -127,6 +133,23 @@ func (m *Merge) keepEntries(table hashTable, id BucketID, bucket []byte) (err er
 	m.KeptCounts.NetworkCount += int64(len(entries.GetNetworks()))
 	m.KeptCounts.NICCount += int64(len(entries.GetNics()))
 	return m.builder.addCheckedEntries(entries)
+}
+
+// SourceKind is the switches, the networks or the NICs of one source.
+type SourceKind struct{ Source, Kind string }
+
+// Removal counts the stored entries of a SourceKind, and those of them that an import lacks.
+type Removal struct{ StoredCount, RemovedCount int64 }
+
+var kindNames = map[hashTable]string{switchTable: "switches", networkTable: "networks", vmTable: "NICs"}
+
+func (m *Merge) countReplaced(table hashTable, source string, isRemoved bool) {
+	key := SourceKind{source, kindNames[table]}
+	removal := m.Removals[key]
+	if removal.StoredCount++; isRemoved {
+		removal.RemovedCount++
+	}
+	m.Removals[key] = removal
 }
 
 // recordTransfer compares the stored and the imported value of the network with networkID.
