@@ -228,6 +228,9 @@ func TestCachesEqualAFreshReadAfterAnyChanges(t *testing.T) {
 			changes := stores[1].GetDirectoryChanges(held.GetId())
 			maps.DeleteFunc(held.GetAddresses(), func(id, _ string) bool { return slices.Contains(changes.GetRemovedSwitchIds(), id) })
 			held.Id, held.Addresses = changes.GetId(), maps.Collect(maps.All(held.GetAddresses()))
+			held.FailoverGroups = maps.Collect(maps.All(held.GetFailoverGroups()))
+			maps.DeleteFunc(held.FailoverGroups, func(id, _ string) bool { return held.GetAddresses()[id] == "" || changes.GetAddresses()[id] != "" })
+			maps.Copy(held.FailoverGroups, changes.GetFailoverGroups())
 			if maps.Copy(held.Addresses, changes.GetAddresses()); !proto.Equal(held, fresh.GetDirectory()) {
 				t.Fatalf("step %d: the changes give the directory %v, expected %v", step, held, fresh.GetDirectory())
 			}
