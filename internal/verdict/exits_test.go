@@ -75,3 +75,15 @@ func TestSiteIsOffPathOnlyIfTheInventoryLacksItAndNoPacketPassed(t *testing.T) {
 		}
 	}
 }
+
+func TestPortThatIsNotReadIsNoDelivery(t *testing.T) {
+	for _, destinations := range [][]*pb.Destination{nil, {{Direction: pb.Direction_forward, Addresses: []string{"10.0.2.9"}, Ports: []string{"vm/eth0"}}}} {
+		s := newScript()
+		s.destinations = destinations
+		s.armAll()
+		s.c.arrive(s.mark(s.a, s.b))
+		s.c.logAt(s.c.computeTime(0), 0, &pb.Event{Kind: pb.EventKind_leave, Link: pb.Link_vm_port, Peer: "vm/eth0", IsUnread: true})
+		s.finish(s.a, s.b, s.c)
+		s.checkInAnyOrder(t, "inconclusive records_incomplete c unproven=1")
+	}
+}

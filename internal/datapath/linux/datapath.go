@@ -70,10 +70,11 @@ type datapath struct {
 	drainMutex sync.Mutex // Guards drains.
 	drains     []drainRequest
 
-	visitMutex sync.Mutex // Guards visits, their content, and the fields below. It is held during calls of the agent's hooks.
-	visits     map[[mark.Size]byte]*visit
-	heldSends  map[mark.Tag][]heldSend
-	forwarding forwardingDatabase
+	visitMutex   sync.Mutex // Guards visits, their content, and the fields below. It is held during calls of the agent's hooks.
+	visits       map[[mark.Size]byte]*visit
+	heldSends    map[mark.Tag][]heldSend
+	forwarding   forwardingDatabase
+	portReadings portReadings
 	// completeTime is a time up to which all events have been handled.
 	completeTime time.Duration
 

@@ -13,6 +13,9 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
+// newConnectionState is the hooks.Event.ConnectionState for IP_CT_NEW.
+const newConnectionState = 3
+
 // isOnlyReceiver reports whether the IP stack is the only receiver of a frame at the interface. A bridge passes it copies of
 // the frames that it forwards, and a program can forward those of a promiscuous interface through a packet socket.
 func isOnlyReceiver(interfaceIndex int) bool {
@@ -41,7 +44,11 @@ func (d *datapath) refineDrop(drop *agent.Drop, v *visit, held *heldDrop, name s
 		drop.Reason, drop.Detail = pb.DropReason_connection_table_full, fmt.Sprintf("nf_conntrack_max is %d", d.connections.maxCount.Load())
 		return
 	case drop.Reason == pb.DropReason_netfilter:
-		drop.Detail = d.explainMissingRule(v)
+		// The kernel confirms a connection after every chain, so a packet that it drops then has its translated source, and no rule.
+		isTranslated := held.hasOwnHeader() && (held.packet.Flow.Source != v.packet.Flow.Source || held.packet.Flow.SourcePort != v.packet.Flow.SourcePort)
+		if drop.Detail = d.explainMissingRule(v); drop.Detail == "" && isTranslated && held.ConnectionState == newConnectionState && d.connections.hadClashAt(v.packet.Time) {
+			drop.Reason = pb.DropReason_nat_exhausted
+		}
 		return
 	case drop.Reason == pb.DropReason_queue_full:
 		if drop.Queue != pb.Queue_receive && held.IsInDriver == 0 {

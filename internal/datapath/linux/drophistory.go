@@ -27,6 +27,8 @@ type dropCollector struct {
 	view    *hostView
 	time    time.Duration
 	warning warning
+	// refusalCount is the part of connectionFailures.refusalCount that precedes the last collection, or that a count has explained.
+	refusalCount uint64
 }
 
 // hidesSwitchDrops reports whether the host has Open vSwitch on a kernel that frees its drops like sent packets.
@@ -69,6 +71,7 @@ func (d *datapath) collectDrops(ctx context.Context, tracer *agent.Agent) {
 	defer c.mutex.Unlock()
 	startTime, view, hasDrops := d.clock.Now(), d.view.Load(), false
 	causes := map[hooks.DropKey]*agent.Drop{}
+	startFailures, _ := readConnectionFailures()
 	unclassifiedCount, err := c.counter.Collect(func(key *hooks.DropKey, example *hooks.Event) {
 		drop, isKnown := causes[*key]
 		if !isKnown {
@@ -79,6 +82,7 @@ func (d *datapath) collectDrops(ctx context.Context, tracer *agent.Agent) {
 			return
 		}
 		dropped := agent.DroppedPackets{Drop: *drop, Count: example.Count}
+		c.confirmFullTable(&dropped)
 		dropped.FromPort, dropped.ToPort = d.findDropPorts(key, example, c.view, view)
 		if example.Version != 0 && example.HasOtherHeader == 0 && example.FragmentOffset == 0 {
 			dropped.Flow = example.Get(0)
@@ -98,7 +102,25 @@ func (d *datapath) collectDrops(ctx context.Context, tracer *agent.Agent) {
 		tracer.NotePortChanges(false, c.view.listPortsNotIn(view)...)
 		tracer.NotePortChanges(true, view.listPortsNotIn(c.view)...)
 	}
-	c.view, c.time = view, startTime
+	c.view, c.time, c.refusalCount = view, startTime, startFailures.refusalCount
+}
+
+// confirmFullTable leaves dropped the reason connection_table_full only if the table has refused as many packets. A rule before
+// connection tracking drops packets without a connection too, and a count has no rule.
+func (c *dropCollector) confirmFullTable(dropped *agent.DroppedPackets) {
+	if dropped.Drop.Reason != pb.DropReason_connection_table_full {
+		return
+	}
+	switch failures, isCounted := readConnectionFailures(); {
+	case !isCounted:
+		dropped.Drop.Detail += "; a firewall rule before connection tracking gives the same drops"
+	case failures.refusalCount >= c.refusalCount+dropped.Count:
+		c.refusalCount += dropped.Count
+	case failures.refusalCount > c.refusalCount:
+		dropped.Drop = agent.Drop{Reason: pb.DropReason_netfilter, Detail: "the full connection tracking table may have refused some"}
+	default:
+		dropped.Drop = agent.Drop{Reason: pb.DropReason_netfilter}
+	}
 }
 
 // listPortsNotIn returns the names of the ports that other lacks, or has with another interface or network.

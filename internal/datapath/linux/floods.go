@@ -106,7 +106,7 @@ func (d *datapath) noteFlood(view *hostView, v *visit, event *hooks.Event, packe
 		}
 	case event.Kind == hooks.Queued && event.Link == 0:
 		bridge = view.bridges[event.InterfaceIndex]
-	case event.Kind == hooks.Dropped && event.InterfaceIndex == v.arrival.InterfaceIndex && d.hooks.GetReasonName(event.Reason) == noTargetReason:
+	case event.Kind == hooks.Dropped && v.mayHaveEnteredBridgeBy(view, event.InterfaceIndex) && d.hooks.GetReasonName(event.Reason) == noTargetReason:
 		bridge, address, network = view.bridges[event.InterfaceIndex], getDestinationAddress(&v.arrival), v.packet.Flow.Network
 	}
 	isAtNIC := event.Link == 0 && view.portIndexes[agent.ExternalPortName] != event.InterfaceIndex
@@ -119,6 +119,13 @@ func (d *datapath) noteFlood(view *hostView, v *visit, event *hooks.Event, packe
 			v.downIndexes = append(v.downIndexes, index)
 		}
 	}
+}
+
+// mayHaveEnteredBridgeBy reports whether the frame of v can have come by the bridge port with interfaceIndex. A packet from a
+// tunnel arrives at the underlay, and its frame at the tunnel's interface.
+func (v *visit) mayHaveEnteredBridgeBy(view *hostView, interfaceIndex uint32) bool {
+	port := view.interfaces[interfaceIndex]
+	return interfaceIndex == v.arrival.InterfaceIndex || v.arrival.Link != 0 && (port == nil || !port.role.IsPort())
 }
 
 // recordDownPorts records the ports that a flood of v has omitted because they are down. A bridge forgets the addresses of such a

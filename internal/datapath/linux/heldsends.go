@@ -65,6 +65,7 @@ func (d *datapath) addSend(v *visit, event *hooks.Event, packet *agent.Packet, p
 	send.packet.MayBeFlooded = !d.config.usesOVN && d.view.Load().hasOVSTunnel
 	if send.packet.IsFlooded = v.isFlooded; event.Link == 0 {
 		send.portIndex = event.InterfaceIndex
+		send.packet.IsUnread = link == pb.Link_vm_port && d.isUnread(event.InterfaceIndex, packet.Time)
 	} else if d.config.usesOVN {
 		if v.noteOVNCopy(d.view.Load(), event); v.hasOVNCopies {
 			send.copiedVisit = v

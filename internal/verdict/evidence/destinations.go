@@ -22,7 +22,7 @@ func (s *summarizer) findOtherPorts() {
 		isUnlisted := make([]bool, len(s.log.events))
 		for index, event := range s.log.events {
 			isAtPort := s.log.traits[index].isDelivery || (event.GetKind() == pb.EventKind_error && event.GetPeer() != "")
-			isUnlisted[index] = isAtPort && !slices.Contains(destination.GetPorts(), event.GetPeer())
+			isUnlisted[index] = isAtPort && (event.GetIsUnread() || !slices.Contains(destination.GetPorts(), event.GetPeer()))
 		}
 		if !slices.Contains(isUnlisted, true) {
 			continue
@@ -67,6 +67,7 @@ type expectedExit struct {
 	direction pb.Direction
 	// endsAtNIC is set if the packets belong at a listed NIC, whatever their address has become. isRouted is as in pb.Destination.
 	endsAtNIC, isRouted        bool
+	ports                      []string
 	addresses, publicAddresses map[netip.Addr]bool
 }
 
@@ -82,7 +83,7 @@ func newExpectedExit(direction pb.Direction, destination *pb.Destination) *expec
 		return addresses
 	}
 	return &expectedExit{
-		direction: direction, endsAtNIC: destination != nil && !destination.GetIsRouted(), isRouted: destination.GetIsRouted(),
+		direction: direction, endsAtNIC: destination != nil && !destination.GetIsRouted(), isRouted: destination.GetIsRouted(), ports: destination.GetPorts(),
 		addresses: parseAddresses(destination.GetAddresses()), publicAddresses: parseAddresses(destination.GetPublicAddresses()),
 	}
 }
@@ -92,6 +93,9 @@ func (s *summarizer) checkUnlistedPort(records []record, held *record, expected 
 	event, address := s.log.events[held.eventIndex], s.log.tuples[held.flowIndex].Destination
 	isExternal, isLeave := event.GetLink() == pb.Link_external_port || event.GetPeer() == agent.ExternalPortName, event.GetKind() == pb.EventKind_leave
 	switch {
+	case event.GetIsUnread():
+		// The packet waits at the port, which may be its destination's.
+		held.isAtOtherPort, held.mayBeDestination = true, slices.Contains(expected.ports, event.GetPeer()) || !expected.endsAtNIC
 	case address.IsMulticast() || address == netip.AddrFrom4([4]byte{255, 255, 255, 255}):
 		// Any copy is a delivery.
 		held.isAtOtherPort, held.mayBeDestination = false, false

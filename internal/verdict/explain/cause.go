@@ -51,8 +51,9 @@ var dropWording = map[pb.DropReason]struct{ meaning, nextStep string }{
 	},
 	pb.DropReason_port_not_forwarding: {"the bridge port was not in the forwarding state", "Check the spanning tree state of the ports on %s with `bridge link show`."},
 	pb.DropReason_other_mac_address: {
-		"the frames were addressed to another Ethernet address",
-		"Compare the sender's neighbor entry with the address of the interface on %s. The entry may be stale, as after that interface was recreated.",
+		"the frames had another Ethernet address, or a VLAN tag without an interface",
+		"Compare the sender's neighbor entry with the address of the interface on %s. The entry may be stale, as after that interface was recreated. " +
+			"If the address is right, look for a VLAN tag in a capture there.",
 	},
 	pb.DropReason_unknown_tunnel_source: {
 		"the tunnel packets came from an address for which the switch has no tunnel",
@@ -75,7 +76,7 @@ var briefDropSteps = map[pb.DropReason]string{
 	pb.DropReason_bad_tunnel_checksum:   "Turn checksum offload off on the host that sends to %s. If that fails, have the underlay checked.",
 	pb.DropReason_reverse_path:          "Correct the route back to the source on %s, or relax rp_filter.",
 	pb.DropReason_forwarding_database:   "Look for a missing or stale entry in the forwarding database of %s.",
-	pb.DropReason_other_mac_address:     "Compare the sender's neighbor entry with the address of the interface on %s.",
+	pb.DropReason_other_mac_address:     "Compare the sender's neighbor entry with the address of the interface on %s, and look for an unexpected VLAN tag.",
 	pb.DropReason_unknown_tunnel_source: "Make the sender use its registered tunnel address toward %s.",
 	pb.DropReason_taken_by_host:         "Check why %s treats the destination as its own address.",
 	pb.DropReason_tc_filter:             "Find the tc filter or rate limit whose drops rise on %s.",

@@ -40,6 +40,8 @@ func formatDestination(result *pb.DirectionResult) string {
 func describeOtherExit(result *pb.DirectionResult, cause *pb.Uncertainty) string {
 	hop, destination := cause.GetSwitchId(), formatDestination(result)
 	switch {
+	case cause.GetReason() == pb.InconclusiveReason_records_incomplete:
+		return hop + " queued packets for " + cause.GetExitPort() + ", whose guest had stopped reading them"
 	case cause.GetReason() == pb.InconclusiveReason_mark_lost:
 		return hop + " sent packets for " + cmp.Or(destination, "a NIC's public address") + " to its external port, where their mark ends"
 	case cause.GetExitPort() == agent.ExternalPortName && destination != "":
@@ -58,6 +60,11 @@ func (w wording) suggestForOtherExit(result *pb.DirectionResult, cause *pb.Uncer
 	hop, port := cause.GetSwitchId(), cause.GetExitPort()
 	destinationIDs := result.GetDestination().GetSwitchIds()
 	switch {
+	case cause.GetReason() == pb.InconclusiveReason_records_incomplete:
+		return advice{
+			switchOwner, "Check whether the VM of " + port + " on " + hop + " is paused or hung.",
+			"Check whether the VM of " + port + " on " + hop + " is paused or hung: nothing read its port for over 1 s. The packets wait there until the queue is full.",
+		}
 	case cause.GetReason() == pb.InconclusiveReason_mark_lost:
 		return advice{
 			supportTeam, "Trace the rest of the path from the receiving VM, with its public address and any source address.",

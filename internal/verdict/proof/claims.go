@@ -24,7 +24,7 @@ var (
 
 	// lostAtOtherPort: the hop gave the packets to another port than their destination's. It is never proven, because
 	// that port's guest may forward them.
-	lostAtOtherPort = []premise[packetQuestion]{hopArmed, portsVerified, watermarkPassed, destinationReached}
+	lostAtOtherPort = []premise[packetQuestion]{hopArmed, portsVerified, watermarkPassed, portRead, destinationReached}
 
 	// lostAsUnknownCopy: a hop copied the packets, and the copies ended differently. It is never proven.
 	lostAsUnknownCopy = []premise[packetQuestion]{hopArmed, watermarkPassed, decidingCopyKnown}

@@ -18,6 +18,14 @@ var portsVerified = premise[packetQuestion]{"PortsVerified", pb.InconclusiveReas
 	return destinationReached.check(q)
 }}
 
+// A guest that has stopped reading gets the packets of its port if it resumes, and otherwise never.
+var portRead = premise[packetQuestion]{"PortRead", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
+	if !q.GetEvent(q.last).GetIsUnread() || !q.last.GetMayBeDestination() || !q.Applies(fact.ExpectedExits) {
+		return fact.Result{}
+	}
+	return q.epoch.Hop.Fail(nil)
+}}
+
 // It follows watermarkPassed, after which the hop logs no further copy of the packets.
 var destinationReached = premise[packetQuestion]{"DestinationReached", pb.InconclusiveReason_delivered_elsewhere, func(q *packetQuestion) fact.Result {
 	if q.Evidence.GetHasUnverifiedPorts() {
@@ -29,9 +37,9 @@ var destinationReached = premise[packetQuestion]{"DestinationReached", pb.Inconc
 	return q.epoch.Hop.Fail(nil)
 }}
 
-// IsAtOtherPort reports whether the packets are unproven because they left for a port that is not their destination's.
+// IsAtOtherPort reports whether the packets are unproven because they left for a port that is not their destination's, or that is not read.
 func (c *Conclusion) IsAtOtherPort() bool {
-	return c.Missing.Premise == destinationReached.name && !c.Missing.HasCause(fact.TracerDown)
+	return c.Missing.Premise == portRead.name || c.Missing.Premise == destinationReached.name && !c.Missing.HasCause(fact.TracerDown)
 }
 
 // ReentryDetail is the detail of packets that left by an external port for a public address of a NIC.
