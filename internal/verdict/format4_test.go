@@ -7,22 +7,33 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 	"github.com/curiocloud/hoptrace/internal/verdict"
 	"github.com/curiocloud/hoptrace/internal/verdict/explain"
 )
 
-// The file has verdicts that the simulation of release 0.3.0 gave, with its wording. It must never be generated again.
-// A failure means that a new rule lacks its entry in fact.Rule.
+// The files have verdicts that the simulations of releases 0.3.0 and 0.4.0 gave, with their wording: the smallest for each combination
+// of outcomes, reasons and kinds of site. They must never be generated again. A failure means that a new rule lacks its entry in fact.Rule.
 func TestFormat4VerdictsVerifyAndKeepTheirWording(t *testing.T) {
-	file, err := os.Open("testdata/evidence-4.binpb.gz")
+	checkReleasedVerdicts(t, "testdata/evidence-4.binpb.gz", 1688)
+}
+
+// A caller who is limited to tenants gets the wording of a redacted verdict from the present program, and not the stored one.
+func TestFormat5VerdictsVerifyAndKeepTheirWording(t *testing.T) {
+	checkReleasedVerdicts(t, "testdata/evidence-5.binpb.gz", 1067)
+}
+
+func checkReleasedVerdicts(t *testing.T, path string, traceCount int) {
+	file, err := os.Open(path)
 	testrequire.NoError(t, err)
 	defer file.Close()
 	reader, err := gzip.NewReader(file)
 	testrequire.NoError(t, err)
 	traces := readTraces(t, reader)
-	if len(traces) != 1688 {
-		t.Fatalf("the file has %d traces, expected 1688", len(traces))
+	if len(traces) != traceCount {
+		t.Fatalf("the file has %d traces, expected %d", len(traces), traceCount)
 	}
 	for index, trace := range traces {
 		if err := verdict.Verify(trace.GetVerdict(), trace.GetEvidence()); err != nil {
@@ -32,6 +43,9 @@ func TestFormat4VerdictsVerifyAndKeepTheirWording(t *testing.T) {
 			return !strings.HasSuffix(line, ".")
 		}) {
 			t.Errorf("trace %d: lead = %v, expected four lines of whole sentences", index, lead)
+		}
+		if stored := trace.GetLead(); stored != nil && !proto.Equal(explain.FormatLead(trace), stored) {
+			t.Errorf("trace %d: lead = %v, expected %v", index, explain.FormatLead(trace), stored)
 		}
 		if summary := explain.FormatSummary(trace); summary != trace.GetSummary() {
 			t.Errorf("trace %d: summary = %q, expected %q", index, summary, trace.GetSummary())

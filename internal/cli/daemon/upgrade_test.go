@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -90,7 +91,7 @@ func TestMixedCaseNameIsFoundAfterAnUpgrade(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t)
 	cluster.token = strings.TrimSpace(cluster.run("token create --token-file tokens --name AcmeCorp --role admin"))
-	cluster.program = programs[len(programs)-1]
+	cluster.program = programs[slices.IndexFunc(programs, func(path string) bool { return strings.HasSuffix(path, "03a1d68") })]
 	controller := cluster.defineController()
 	controller.arguments = append(controller.arguments, "--attachment-period", "1s")
 	controller.launchEmbedded()
