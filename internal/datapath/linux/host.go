@@ -80,11 +80,10 @@ func hasLink(links []netlink.Link, name string) bool {
 }
 
 func checkLink(link netlink.Link, role hooks.Role) error {
-	const vxlanGPEPort = 4790
 	attributes := link.Attrs()
-	vxlan, isVXLAN := link.(*netlink.Vxlan)
 	switch {
-	case isVXLAN && vxlan.Port == vxlanGPEPort:
+	// Only with GPE has a VXLAN interface no Ethernet header.
+	case link.Type() == "vxlan" && attributes.EncapType != "ether":
 		return refuseHost("%s is a VXLAN-GPE interface, whose marks the hooks do not read", attributes.Name)
 	case role == 0:
 	case role.IsPort() && slices.Contains([]string{"macvtap", "ipvtap"}, link.Type()):

@@ -176,7 +176,7 @@ func (d *datapath) applyTopology() error {
 	if view.localAddresses, err = listLocalAddresses(); err != nil {
 		return err
 	}
-	d.hooks.RemoveForeignAddresses(view.localAddresses)
+	err = d.hooks.SetLocalAddresses(view.localAddresses)
 	for address, switchID := range view.peers {
 		view.peerAddresses[switchID] = append(view.peerAddresses[switchID], address)
 	}

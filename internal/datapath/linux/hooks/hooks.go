@@ -4,6 +4,7 @@
 //
 //	port ingress       takes an offered mark      Marked
 //	underlay ingress   reads the option or TTL    Arrived
+//	probe filter       removes the option
 //	tunnel ingress     restores the slot, or finds a mark without one  Decapsulated
 //	(the datapath, which is not changed)
 //	tunnel egress      appends the Geneve option
@@ -105,6 +106,8 @@ type Hooks struct {
 	tunnelCounters tunnelCounterTable
 	scopes         scopeTable
 	peers          peerTable
+	// localAddresses mirrors tables.localAddresses.
+	localAddresses map[netip.Addr]bool
 	// lowerIndexes mirrors tables.lowerInterfaces.
 	lowerIndexes []uint32
 	// tunnelPorts is the argument of SetTunnelPorts.
@@ -114,6 +117,7 @@ type Hooks struct {
 // Load loads the programs for the calling thread's network namespace. It attaches none.
 func Load(config Config) (*Hooks, error) {
 	h := &Hooks{socketMarkMask: config.SocketMarkMask, followsUnknownSources: config.FollowsUnknownSources, scopes: scopeTable{userCounts: map[scopeKey]int{}}, peers: peerTable{paths: map[netip.Addr]peer{}}}
+	h.localAddresses = map[netip.Addr]bool{}
 	if err := h.load(config); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}

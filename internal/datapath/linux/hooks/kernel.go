@@ -18,6 +18,7 @@ var ErrUnsupportedKernel = errors.New("this kernel is not supported")
 type kernelLayout struct {
 	// These are offsets in struct sk_buff.
 	socketMark, tcIndex, device, length, pagedLength, head, data, tail, end, networkHeader, innerTransportHeader, connection, inputIndex, route int
+	checksumStart, checksumOffset                                                                                                               int
 	// macHeader is another. overwrittenReason is that of a qdisc's drop reason if segmentation writes there, and is 0 otherwise.
 	macHeader, overwrittenReason int
 	// connectionZone is an offset in struct nf_conn, or 0 if the kernel has no zones.
@@ -62,6 +63,7 @@ func loadKernelLayout() (*kernelLayout, error) {
 		deviceIndex: findOffset("net_device", "ifindex"), deviceNamespace: findOffset("net_device", "nd_net"),
 		deviceState: findOffset("net_device", "state"), namespaceCookie: findOffset("net", "net_cookie"),
 		route: findOffset("sk_buff", "_skb_refdst"), routeError: findOffset("dst_entry", "error"), routeFlags: findOffset("dst_entry", "flags"),
+		checksumStart: findOffset("sk_buff", "csum_start"), checksumOffset: findOffset("sk_buff", "csum_offset"),
 		deviceMTU: findOffset("net_device", "mtu"), tcIndex: findOffset("sk_buff", "tc_index"),
 		reasonNames:    listEnumerators(types, "skb_drop_reason", "SKB_DROP_REASON_"),
 		subsystemNames: listEnumerators(types, "skb_drop_reason_subsys", "SKB_DROP_REASON_SUBSYS_"),

@@ -91,7 +91,7 @@ func (a assembler) findSegmentState(missing bpf.Label) bpf.Memory {
 	return bpf.LookupNumber[segmentState](a.Builder, a.tables.segmentStates, bpf.Constant(0), missing)
 }
 
-// addPendingSegment stores event, a compact arrival with the slot opened, for restoreSlot.
+// addPendingSegment stores event, an arrival with the slot opened, for restoreSlot.
 func (a assembler) addPendingSegment(event, opened bpf.Memory) {
 	a.Block(func(end bpf.Label) {
 		a.JumpIf(end, event.Field("Protocol").IsNot(unix.IPPROTO_TCP), getSegmentPayloadSize(event).Is(0))

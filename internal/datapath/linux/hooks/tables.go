@@ -29,8 +29,8 @@ type tables struct {
 	events, globals, barrier *ebpf.Map
 	// interfaces has the Role of each interface that has one, and peers the path to each Address.
 	interfaces, peers *ebpf.Map
-	// foreignAddresses has tunnel addresses that are not the host's.
-	foreignAddresses *ebpf.Map
+	// foreignAddresses has tunnel addresses that are not the host's, and localAddresses those that are.
+	foreignAddresses, localAddresses *ebpf.Map
 	// lowerInterfaces has the interfaces by which the packets of a StackedPort leave the host.
 	lowerInterfaces              *ebpf.Map
 	slots, datagrams             *ebpf.Map
@@ -78,6 +78,7 @@ func (h *Hooks) createTables(config Config) (err error) {
 		lowerInterfaces:   create(describeTable[uint32, uint32]("lower_links", ebpf.Hash, maxInterfaceCount, onDemand)),
 		peers:             create(describeTable[Address, peer]("peers", ebpf.Hash, maxPeerCount, onDemand)),
 		foreignAddresses:  create(describeTable[Address, uint32]("foreign", ebpf.Hash, maxPeerCount, onDemand)),
+		localAddresses:    create(describeTable[Address, uint32]("local", ebpf.Hash, maxPeerCount, onDemand)),
 		slots:             create(describeTable[uint32, slot]("slots", ebpf.Array, h.socketMarkMask>>h.getSocketMarkShift()+1, 0)),
 		datagrams:         create(describeTable[datagramKey, markedDatagram]("datagrams", ebpf.LRUHash, maxDatagramCount, 0)),
 		requests:          create(describeTable[requestKey, uint64]("requests", ebpf.LRUHash, maxRequestCount, 0)),

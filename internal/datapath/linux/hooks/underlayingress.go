@@ -1,15 +1,12 @@
 package hooks
 
 import (
-	"net/netip"
-
 	"github.com/cilium/ebpf/asm"
 
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
 )
 
 // buildUnderlayIngress is the program for packets from other switches, before the kernel removes their tunnel header.
-// The mark's option stays in the header, where it keeps receive offload from merging the packet with its neighbours.
 func (a assembler) buildUnderlayIngress() {
 	a.clearForeignSlot()
 	a.discardMTUProbeError()
@@ -71,7 +68,9 @@ func (a assembler) followArrival(event bpf.Memory) {
 			if !a.followsUnknownSources {
 				bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), unfollowed)
 			}
-			a.openSlot(event, a.findFreeSlot(event, unfollowed))
+			opened := a.findFreeSlot(event, unfollowed)
+			a.openSlot(event, opened)
+			a.addPendingSegment(event, opened)
 			a.countMarkedArrival(event)
 			a.reportEvent(event, Arrived)
 			a.Jump(end)
@@ -86,7 +85,7 @@ func isProbe(encoded bpf.Memory) bpf.Condition {
 }
 
 // buildProbeFilter is the program that discards probes while no agent runs. The kernel would ignore the mark's option,
-// and give them to a guest.
+// and give them to a guest. It follows buildUnderlayIngress, and also removes the option from other packets.
 func (a assembler) buildProbeFilter() {
 	a.Block(func(done bpf.Label) {
 		a.skipTunnelPacketWithoutMark(a.peekInPlace, false, done, func(bpf.Memory, bpf.Memory) { a.Jump(done) })
@@ -94,9 +93,11 @@ func (a assembler) buildProbeFilter() {
 		_, optionOffset := p.parseTunnel(a.getGlobals(), event, "Source")
 		a.JumpIf(done, optionOffset.Is(0))
 		p.read(event.Field("Mark"), optionOffset.Plus(optionHeaderSize))
-		a.JumpIf(done, bpf.Not(isProbe(event.Field("Mark"))))
 		a.validateMark(event.Field("Mark"), done)
-		a.Return(bpf.Discard)
+		a.If(isProbe(event.Field("Mark")), func() { a.Return(bpf.Discard) })
+		a.hideFromVerifier(event)
+		a.hideFromVerifier(optionOffset)
+		a.removeMarkOption(p, event, optionOffset)
 	})
 	a.Return(bpf.Continue)
 }
@@ -104,11 +105,4 @@ func (a assembler) buildProbeFilter() {
 // AddForeignAddress stops counting the unmarked tunnel packets to address, which is not the host's.
 func (h *Hooks) AddForeignAddress(address Address) error {
 	return h.tables.foreignAddresses.Put(address, uint32(1))
-}
-
-// RemoveForeignAddresses undoes AddForeignAddress for each address that isLocal.
-func (h *Hooks) RemoveForeignAddresses(isLocal map[netip.Addr]bool) {
-	for address := range isLocal {
-		_ = h.tables.foreignAddresses.Delete(Address(address.As16())) // Most were never added.
-	}
 }
