@@ -25,7 +25,7 @@ type hopEntry struct {
 	peer       string
 	// originIndex is -1 for a tunnel.
 	originIndex int
-	// isShared is set behind a source NAT, where the counters include other flows.
+	// isShared is set where the counters can include other flows.
 	isShared bool
 }
 
@@ -100,9 +100,9 @@ func (s *summarizer) listHopEntries() (entries []hopEntryMarks) {
 			if event.GetKind() != pb.EventKind_arrive || event.GetFragmentOffset() != 0 {
 				continue
 			}
-			key := hopEntry{held.epochIndex, s.getOrigin(grant).GetDirection(), event.GetPeer(), -1, !s.hasClientAddress(held, packetID)}
+			key := hopEntry{held.epochIndex, s.getOrigin(grant).GetDirection(), event.GetPeer(), -1, s.isCounterShared(held, packetID)}
 			if event.GetHopIndex() == 0 {
-				key.originIndex = int(grant.GetOriginIndex())
+				key.originIndex, key.isShared = int(grant.GetOriginIndex()), !s.hasClientAddress(held, packetID)
 			}
 			entryIndex := slices.IndexFunc(entries, func(other hopEntryMarks) bool { return other.hopEntry == key })
 			if entryIndex < 0 {

@@ -98,7 +98,7 @@ func (s *summarizer) showsMarkedLossByRequest(link *suspectLink) bool {
 	for counterID, times := range markTimes {
 		slices.Sort(times)
 		for _, receiver := range s.log.epochs {
-			if receiver.facts.GetSwitchId() == link.receiverID && !receiver.mayLackArrivals() && s.arrivesOnlyUnmarked(times,
+			if receiver.facts.GetSwitchId() == link.receiverID && !receiver.mayLackArrivals() && s.arrivesOnlyUnmarked(link, times,
 				s.listRequestedCounts(sender, link.receiverID, true, counterID), s.listRequestedCounts(receiver, link.senderID, false, counterID)) {
 				return true
 			}
@@ -109,7 +109,7 @@ func (s *summarizer) showsMarkedLossByRequest(link *suspectLink) bool {
 
 // arrivesOnlyUnmarked compares the packets that arrived between two readings of the receiver with those that were sent,
 // of which the ones at markTimes were marked. Both readings lie within the time of those marks.
-func (s *summarizer) arrivesOnlyUnmarked(markTimes []int64, sent, received []countPoint) bool {
+func (s *summarizer) arrivesOnlyUnmarked(link *suspectLink, markTimes []int64, sent, received []countPoint) bool {
 	findFirstAfter := func(time int64) int {
 		return slices.IndexFunc(sent, func(point countPoint) bool { return point.earliest >= time })
 	}
@@ -125,7 +125,7 @@ func (s *summarizer) arrivesOnlyUnmarked(markTimes []int64, sent, received []cou
 	if startIndex < 0 {
 		return false
 	}
-	start := received[startIndex]
+	start, isShared, unmarkedShare := received[startIndex], s.isLinkCounterShared(link), s.estimateUnmarkedShare(link.direction)
 	for _, end := range received[startIndex+1:] {
 		vanishedCount := countUntil(markTimes, end.earliest-s.evidence.GetTransitBound()) - countUntil(markTimes, start.latest)
 		if end.latest > markTimes[len(markTimes)-1] || vanishedCount < minMarkedLossCount || findFirstAfter(end.latest) < 0 {
@@ -134,6 +134,11 @@ func (s *summarizer) arrivesOnlyUnmarked(markTimes []int64, sent, received []cou
 		arrivedCount := end.count - start.count
 		maxSentCount, maxMarkCount := countSent(findLastBefore(start.earliest), findFirstAfter(end.latest))
 		minSentCount, minMarkCount := countSent(findFirstAfter(start.latest), findLastBefore(end.earliest))
+		// The arrivals must include the flow's own unmarked packets, even if all those of other flows are among them.
+		ownCount := int64(unmarkedShare * float64(minMarkCount))
+		if isShared && arrivedCount-max(0, maxSentCount-maxMarkCount-ownCount) < max(minMarkedLossCount, ownCount/2) {
+			continue
+		}
 		// Packets that lose only their mark would arrive too.
 		if arrivedCount >= max(minMarkedLossCount, 3*(maxSentCount-maxMarkCount)/4) && arrivedCount <= minSentCount-minMarkCount/2 {
 			return true

@@ -59,7 +59,12 @@ func (s *summarizer) missesUnmarkedAfterAnchor(link *suspectLink) bool {
 func (s *summarizer) missesUnmarkedByRequest(link *suspectLink) bool {
 	last := link.vanished[len(link.vanished)-1]
 	counterID := s.getRequestedCounterID(last)
-	sent := s.listRequestedCounts(s.log.epochs[last.from.epochIndex], link.receiverID, true, counterID)
+	sender := s.log.epochs[last.from.epochIndex]
+	sent, hasMarks := s.listRequestedCounts(sender, link.receiverID, true, counterID), true
+	if s.isLinkCounterShared(link) && sender.countsMarks() {
+		// The receiver leaves out the 16-byte marks of other flows' traces.
+		sent, hasMarks = sender.listUnmarkedCounts(link.receiverID, counterID), s.hasCompactMark(last)
+	}
 	return slices.ContainsFunc(s.log.epochs, func(receiver *Epoch) bool {
 		if receiver.facts.GetSwitchId() != link.receiverID || receiver.mayLackArrivals() {
 			return false
@@ -69,8 +74,11 @@ func (s *summarizer) missesUnmarkedByRequest(link *suspectLink) bool {
 			beforeIndex := slices.IndexFunc(received, func(point countPoint) bool { return point.latest > start.earliest }) - 1
 			for _, end := range sent[startIndex+1:] {
 				afterIndex := slices.IndexFunc(received, func(point countPoint) bool { return point.earliest >= end.latest+s.evidence.GetTransitBound() })
-				if beforeIndex >= 0 && afterIndex >= 0 &&
-					end.count-start.count-(received[afterIndex].count-received[beforeIndex].count) > s.countMarksBetween(link, start, end) {
+				if beforeIndex < 0 || afterIndex < 0 {
+					continue
+				}
+				missingCount := end.count - start.count - (received[afterIndex].count - received[beforeIndex].count)
+				if missingCount > 0 && (!hasMarks || missingCount > s.countMarksBetween(link, start, end)) {
 					return true
 				}
 			}

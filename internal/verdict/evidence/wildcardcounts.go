@@ -26,7 +26,7 @@ type countedSection struct {
 	delay, lastTime int64
 	// isOpen is set if packets may enter or leave a hop where no requested counter is.
 	isOpen bool
-	// isShared is set on a link behind a source NAT.
+	// isShared is set on a link whose counters can include other flows.
 	isShared bool
 }
 
@@ -64,7 +64,7 @@ func (s *summarizer) listCountedSections() (links, hops []countedSection) {
 			if mark.to == nil || len(s.log.epochs[mark.from.epochIndex].requestedReadings) == 0 {
 				continue
 			}
-			isShared := isLink && !s.hasClientAddress(mark.from, mark.packetID)
+			isShared := isLink && s.isCounterShared(mark.from, mark.packetID)
 			if isLink {
 				sections = &links
 			}
