@@ -85,6 +85,9 @@ func (l *Log) attributeVisits(maxDelay int64) {
 			link.leaveIndexes = slices.Repeat([]int{noLeave}, len(link.arrivals))
 		}
 		l.addMatches(link, matches)
+		for index := 0; len(link.leaves) > 1 && len(link.arrivals) > len(link.leaves) && index < len(link.leaves); index++ {
+			l.join.surplusIDs = l.join.surplusIDs.Add(int(link.leaves[index].packetID))
+		}
 	}
 	for _, run := range l.runs {
 		for index := range run.records {

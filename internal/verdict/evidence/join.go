@@ -60,6 +60,8 @@ type joinState struct {
 	// interchangeableIDs has the packets whose arrivals may be those of others. ambiguousIDs also has those with an arrival
 	// that the latest summary could not attribute at once. The joins of all other packets stand.
 	interchangeableIDs, ambiguousIDs packetset.Set
+	// surplusIDs has the equal packets of each link with more arrivals than leaves. A visit that is left out may have a false mark.
+	surplusIDs packetset.Set
 	// links and unattributed are the results of the latest attributeVisits. links lasts only for that summary.
 	links        map[equalMarksKey][]*markedLink
 	unattributed map[linkKey]unattributedArrivals
@@ -82,6 +84,14 @@ func (l *Log) HasCompactRecords() bool { return l.join.leaves.list != nil || l.j
 // not be summarized afterwards.
 func (l *Log) StartAttachment() {
 	l.join.isDecided = true
+	// No summary has checked the visits that joined since the verdict's.
+	for _, run := range l.runs {
+		for index := 0; index < len(run.records) && len(l.join.surplusIDs) > 0; index++ {
+			if held := &run.records[index]; held.visitNumber != 0 && l.join.surplusIDs.Contains(int(held.packetID)) {
+				held.attribution = unknownPacket
+			}
+		}
+	}
 	l.joinVisits()
 }
 
@@ -206,7 +216,8 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord, leaves []*compactLea
 		isInWindow := l.epochs[leave.epochIndex].clock.IsKnown() && lead <= maxJoinLead && lag <= maxJoinLag
 		isOtherTurn := hopCount == 1 && leave.hopLimit != arrive.hopLimit && leave.hopLimit != 0 && arrive.hopLimit != 0
 		// Among equal packets, a further arrival that is not prompt may be any later one with a false mark. No summary follows that could tell.
-		isSurplus := l.join.isDecided && leave.hasArrival && (len(leaves) > 1 || leave.hasDuplicate) && !isPrompt(leaveTime, arrival)
+		isSurplus := l.join.isDecided &&
+			(l.join.surplusIDs.Contains(int(leave.packetID)) || leave.hasArrival && (len(leaves) > 1 || leave.hasDuplicate) && !isPrompt(leaveTime, arrival))
 		if distance := max(lead, lag); !isOtherTurn && !isSurplus && (isInWindow || l.join.isDecided) && (!isJoined || distance < minDistance) {
 			nearest, nearestTime, minDistance, isJoined = leave, leaveTime, distance, true
 		}

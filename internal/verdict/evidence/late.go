@@ -38,6 +38,9 @@ func (l *Log) CollectLate(tag mark.Tag, stored []*pb.StoredRecords, maxCount int
 			continue
 		}
 		rows := l.listRows(epoch, storedSet)
+		if len(rows) == 0 {
+			continue
+		}
 		rows = rows[:min(len(rows), remainingCount)]
 		remainingCount -= len(rows)
 		for _, row := range rows {
@@ -54,12 +57,14 @@ func (l *Log) CollectLate(tag mark.Tag, stored []*pb.StoredRecords, maxCount int
 	return late, updated
 }
 
-// listRows returns the records of epoch that are not in excluded, by sequence. Their indexes refer to the log's tables.
+// listRows returns the records of epoch that are not in excluded, by sequence, without those that may be of an unmarked packet.
+// Their indexes refer to the log's tables.
 func (l *Log) listRows(epoch *Epoch, excluded sequenceSet) []wire.Record {
 	var rows []wire.Record
 	for _, run := range l.runs {
 		for offset, held := range run.records {
-			if sequence := run.firstSequence + uint32(offset); run.epochIndex == epoch.index && !excluded.contains(sequence) {
+			mayBeUnmarked := held.attribution == unknownPacket && l.join.surplusIDs.Contains(int(held.packetID))
+			if sequence := run.firstSequence + uint32(offset); run.epochIndex == epoch.index && !excluded.contains(sequence) && !mayBeUnmarked {
 				rows = append(rows, wire.Record{
 					Time: time.Duration(held.time), Sequence: sequence, PacketID: held.packetID, Size: held.size,
 					EventIndex: uint32(held.eventIndex), FlowIndex: uint32(held.flowIndex),
