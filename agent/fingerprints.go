@@ -228,8 +228,11 @@ func (a *Agent) addToRings(end tunnelEnd, packet *Packet, omitsLastSegment, isCl
 		return
 	}
 	entry := FingerprintEntry{
-		Time: packet.Time, Fingerprint: packet.getFingerprint(), SegmentCount: cmp.Or(packet.SegmentCount, 1), SegmentPayloadSize: packet.SegmentPayloadSize,
+		Time: packet.Time, SegmentCount: cmp.Or(packet.SegmentCount, 1), SegmentPayloadSize: packet.SegmentPayloadSize,
 		ConnectionKey: fingerprint.ComputeConnectionKey(&packet.Flow), IsClaimed: isClaimed,
+	}
+	if !a.load.omitsFingerprints.Load() {
+		entry.Fingerprint = packet.getFingerprint()
 	}
 	if entry.Time == 0 {
 		entry.Time = a.now()

@@ -21,7 +21,9 @@ const (
 	loadCheckInterval = 50 * time.Millisecond
 	// A higher divisor takes effect within divisorSettlingTime. It is repeated every divisorRepeatInterval, for new sessions.
 	divisorSettlingTime, divisorRepeatInterval = 250 * time.Millisecond, time.Second
-	maxMarkRateDivisor                         = 64
+	// A backlog that persists at minOmittingDivisor stops the fingerprints until there has been none for omissionTime.
+	minOmittingDivisor, omissionTime = 16, time.Second
+	maxMarkRateDivisor               = 64
 	// The divisor is halved after a time without a backlog, which doubles whenever that brings the backlog back.
 	minRecoveryTime, maxRecoveryTime = 2 * time.Second, 16 * time.Second
 )
@@ -41,6 +43,8 @@ type loadMonitor struct {
 	isChecking   atomic.Bool
 	level        atomic.Int32
 	receiveDelay atomic.Int64
+	// omitsFingerprints makes the rings miss each packet. A lower rate of marks does not make those of unmarked packets cheaper.
+	omitsFingerprints atomic.Bool
 
 	// The agent had logged recordCount records at checkTime.
 	checkTime   time.Duration
@@ -49,6 +53,7 @@ type loadMonitor struct {
 	divisorExponent                                 int
 	hasRecovered                                    bool
 	changeTime, sendTime, backlogTime, recoveryTime time.Duration
+	omissionEndTime                                 time.Duration
 }
 
 // NoteReceiveBacklog reports that share, from 0 to 1, of a receive queue of the switch is in use. A datapath that calls the hooks
@@ -92,13 +97,17 @@ func (a *Agent) checkLoad() {
 		level = max(level, moderateBacklog)
 	}
 	previousExponent := m.divisorExponent
+	if level != noBacklog && 1<<previousExponent >= minOmittingDivisor {
+		m.omissionEndTime = now + omissionTime
+	}
+	m.omitsFingerprints.Store(now < m.omissionEndTime)
 	if m.adjustDivisor(now, level, recordRate); m.divisorExponent != previousExponent || m.divisorExponent > 0 && now >= m.sendTime+divisorRepeatInterval {
 		m.sendTime = now
 		for _, s := range a.sessions {
 			s.queueRefusal(&pb.HopStatus{MarkRateDivisor: 1 << m.divisorExponent})
 		}
 	}
-	if m.divisorExponent > 0 || level != noBacklog || delay > 0 {
+	if m.divisorExponent > 0 || now < m.omissionEndTime || level != noBacklog || delay > 0 {
 		a.schedule(loadCheckInterval, a.checkLoad)
 	} else {
 		m.isChecking.Store(false)
