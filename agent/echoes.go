@@ -80,7 +80,7 @@ func (a *Agent) sendEchoes(c *addressCheck) {
 	}
 	c.sendTime = now
 	a.deferCall(func() {
-		if !sender.SendEcho(Echo{SwitchID: c.silentID, SendTime: now}) {
+		if c.silentID != "" && !sender.SendEcho(Echo{SwitchID: c.silentID, SendTime: now}) {
 			a.lock()
 			c.silenceStart, c.isOpen = now+1, false
 			a.unlock()
@@ -128,7 +128,7 @@ func (a *Agent) extendAddressPeriod(c *addressCheck, sendTime time.Duration, hol
 	}
 	added := &pb.AddressPeriod{Peer: c.peer, SilentSwitchId: c.silentID, HolderSwitchId: holderID, Start: int64(a.now()), End: int64(sendTime), ListsUnanswered: true}
 	c.periods, c.isOpen = append(c.periods[max(0, len(c.periods)+1-maxAddressPeriodCount):], added), true
-	if holderID != c.peer && len(c.periods) == 1 {
+	if holderID != c.peer {
 		// The collector needs the holder's records, and may not know of it yet.
 		for _, user := range c.users {
 			a.publishStatus(user)

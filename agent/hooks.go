@@ -29,6 +29,8 @@ type Packet struct {
 	// IsAddressed is set for ArriveFromTunnel if the frame's destination is this switch, or known to be behind its external
 	// port. Without it, a gateway's outcome says nothing about a packet that was flooded to it.
 	IsAddressed bool
+	// IsOuterFragment is set for ArriveFromTunnel by a datapath that calls it for the first fragment of a tunnel packet.
+	IsOuterFragment bool
 	// IsUnread is set for a leave to a VM's port whose guest has stopped reading, as while it is paused. That is no delivery.
 	IsUnread bool
 	// IsCountedAsUnmarked is set for LeaveToTunnel of a packet that lost its mark, if the datapath reports the sent bytes in
@@ -171,7 +173,7 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 }
 
 func makeArrival(peer string, link pb.Link, packet *Packet) event {
-	arrival := event{kind: pb.EventKind_arrive, link: link, peer: peer, isAddressed: packet.IsAddressed}
+	arrival := event{kind: pb.EventKind_arrive, link: link, peer: peer, isAddressed: packet.IsAddressed, isOuterFragment: packet.IsOuterFragment}
 	if packet.ReceiveDelay >= receiveDelayThreshold {
 		arrival.receiveDelayExponent = uint8(bits.Len64(uint64(packet.ReceiveDelay / time.Millisecond)))
 	}

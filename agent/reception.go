@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -21,6 +22,17 @@ type ReceptionReporter interface {
 	// DescribeSender returns the outer source addresses that the hooks attribute to peer, and the time on Config.Clock since which
 	// those have not changed.
 	DescribeSender(peer string) (addresses []netip.Addr, since time.Duration)
+	// ListOutages returns the periods in which the switch itself kept tunnel packets from its hooks, oldest first.
+	ListOutages() []ReceptionOutage
+}
+
+// ReceptionOutage is a period in which the underlay interface with InterfaceName was turned off.
+type ReceptionOutage struct {
+	// Start and End are on Config.Clock. End is 0 while the outage lasts.
+	Start, End    time.Duration
+	InterfaceName string
+	// Addresses are the outer destination addresses that the outage concerns. If there are none, it concerns all.
+	Addresses []netip.Addr
 }
 
 // WatchedPort is an encapsulation on a UDP destination port.
@@ -41,13 +53,23 @@ func (a *Agent) describeReception(t *trace) *pb.Reception {
 	}
 	for _, peer := range t.collectReceptionPeers() {
 		addresses, since := reporter.DescribeSender(peer)
-		sender := &pb.WatchedSender{Peer: peer, Since: int64(since)}
-		for _, address := range addresses {
-			sender.Addresses = append(sender.Addresses, formatAddress(address))
+		reception.Senders = append(reception.Senders, &pb.WatchedSender{Peer: peer, Since: int64(since), Addresses: formatAddresses(addresses)})
+	}
+	for _, outage := range reporter.ListOutages() {
+		if end := cmp.Or(outage.End, a.now()); end >= t.startTime {
+			reception.Outages = append(reception.Outages, &pb.ReceptionOutage{
+				Interval: &pb.Interval{Start: int64(outage.Start), End: int64(end)}, InterfaceName: sanitizeText(outage.InterfaceName), Addresses: formatAddresses(outage.Addresses),
+			})
 		}
-		reception.Senders = append(reception.Senders, sender)
 	}
 	return reception
+}
+
+func formatAddresses(addresses []netip.Addr) (texts []string) {
+	for _, address := range addresses {
+		texts = append(texts, formatAddress(address))
+	}
+	return texts
 }
 
 // collectReceptionPeers returns the senders that t has had a record from or a question about. An answer outlasts its query, so the list only grows.

@@ -26,6 +26,7 @@ type event struct {
 	hopIndex                                   uint8
 	receiveDelayExponent, hopLimit             uint8
 	markMissing, isFlooded, isRouted, isUnread bool
+	isOuterFragment                            bool
 	isAddressed, hasCompactMark                bool
 	fragmentOffset, fragmentLength             uint16
 	concurrentCount                            uint16

@@ -1437,6 +1437,14 @@ components:
           title: corrupt_marks_since
           format: int64
           description: The watermark's corrupt_marks is complete from this time on.
+        omitted_sequences:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.Range'
+          title: omitted_sequences
+          description: |-
+            From format_version 6 on: the other records that the collector held, such as those of other traces' packets with the compact mark.
+             With sequences and gaps, they must cover the watermark's record_count.
       title: EpochEvidence
       additionalProperties: false
       description: EpochEvidence is what one hop reported in one epoch.
@@ -1526,6 +1534,10 @@ components:
           type: boolean
           title: is_unread
           description: Set on a leave to a VM's port whose guest has read no packet for over 1 s, although earlier ones wait for it.
+        is_outer_fragment:
+          type: boolean
+          title: is_outer_fragment
+          description: Set on an arrive from a tunnel if only the first fragment of the tunnel packet is known to have arrived.
       title: Event
       additionalProperties: false
       description: Event is the part of a record that many packets of a trace share.
@@ -3397,9 +3409,34 @@ components:
             $ref: '#/components/schemas/hoptrace.v1.WatchedSender'
           title: senders
           description: The peers that the trace's records, receive counters and fingerprint queries have named.
+        outages:
+          type: array
+          items:
+            $ref: '#/components/schemas/hoptrace.v1.ReceptionOutage'
+          title: outages
+          description: The latest periods in which the switch had turned off an underlay interface, oldest first.
       title: Reception
       additionalProperties: false
       description: Reception states which tunnel packets the hooks of a switch see. Its silence proves nothing about any other.
+    hoptrace.v1.ReceptionOutage:
+      type: object
+      properties:
+        interval:
+          title: interval
+          description: Its end is the watermark's time, or later, while it lasts.
+          $ref: '#/components/schemas/hoptrace.v1.Interval'
+        interface_name:
+          type: string
+          title: interface_name
+        addresses:
+          type: array
+          items:
+            type: string
+          title: addresses
+          description: The outer destination addresses that it concerns. If there are none, it concerns all.
+      title: ReceptionOutage
+      additionalProperties: false
+      description: ReceptionOutage is a period in which no tunnel packet could reach the hooks, for a cause in the switch itself.
     hoptrace.v1.RecordBatch:
       type: object
       properties:
@@ -3825,6 +3862,9 @@ components:
           type: boolean
           title: is_source_recognized
           description: The receiver has attributed another packet with source_address to the sender. The underlay may translate that address.
+        destination_address:
+          type: string
+          title: destination_address
       title: SentTunnel
       additionalProperties: false
       description: SentTunnel is the outer header of packets that vanished on a link. An empty or zero field is unknown.

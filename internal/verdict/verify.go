@@ -136,7 +136,7 @@ func validateEvidence(evidence *pb.Evidence) error {
 			return fmt.Errorf("mark period %d exceeds packet_cap %d", index, evidence.GetPacketCap())
 		}
 	}
-	if err := validateMarkedFlows(evidence); err != nil {
+	if err := errors.Join(validateMarkedFlows(evidence), validateSequences(evidence)); err != nil {
 		return err
 	}
 	var seen packetset.Set

@@ -12,6 +12,9 @@ import (
 // A link to a failover group is not named while a member that may hold the address is unreachable. The sender's echoes can
 // show that the member does not run, and who has the address.
 
+// holderCheckTimeout is the time that the first echo of checkAddressHolders gets for its round trip.
+const holderCheckTimeout = 200 * time.Millisecond
+
 // checkAddresses asks each sender to check the addresses that an unreachable switch may hold.
 func (k *linkWatcher) checkAddresses() {
 	if !k.standbyRings.isNeeded || k.phase != marking {
@@ -25,6 +28,28 @@ func (k *linkWatcher) checkAddresses() {
 			if isWatchedGroup(group) && slices.Contains(group.GetSwitchIds(), silent.switchID) {
 				k.checkGroupAddresses(group, silent.switchID)
 			}
+		}
+	}
+}
+
+// checkAddressHolders asks who has the address of the receiver of each link on which marks have vanished. A switch that the
+// inventory does not list as its standby may have taken it over. The verdict waits for one echo, and not for an answer to it.
+func (k *linkWatcher) checkAddressHolders() {
+	for _, sender := range k.sessions {
+		if !sender.status.GetSendsEchoes() || sender.state != pb.ArmState_armed {
+			continue
+		}
+		isChecking := false
+		for _, receiverID := range k.analysis.lossyReceiverIDs {
+			if !slices.Contains(sender.status.GetNextSwitchIds(), receiverID) {
+				continue
+			}
+			if isChecking = true; !slices.ContainsFunc(sender.addressChecks, func(check *pb.AddressCheck) bool { return check.GetPeer() == receiverID }) {
+				sender.addressChecks, sender.holderCheckTime = append(sender.addressChecks, &pb.AddressCheck{Peer: receiverID}), k.now
+			}
+		}
+		if dueTime := sender.holderCheckTime + holderCheckTimeout; isChecking && !sender.hasWatermark(dueTime) && dueTime < k.computeDueTime()-timing.answerTimeout {
+			k.analysis.addPending(&proof.Missing{Result: fact.Result{SwitchID: sender.switchID, DueTime: int64(dueTime)}}, false)
 		}
 	}
 }
@@ -93,7 +118,7 @@ func (k *linkWatcher) awaitEchoes(analysis *proof.Analysis, group *proof.Group) 
 		return
 	}
 	sender := k.findSession(group.Site.PreviousSwitchID)
-	if sender == nil || sender.state != pb.ArmState_armed || len(sender.addressChecks) == 0 {
+	if sender == nil || sender.state != pb.ArmState_armed || !slices.ContainsFunc(sender.addressChecks, func(check *pb.AddressCheck) bool { return check.GetSilentSwitchId() != "" }) {
 		return
 	}
 	dueTime := time.Duration(analysis.GetInterval(group.Steps[len(group.Steps)-1]).End.Latest()) + fact.MinEchoSilence + timing.echoMargin

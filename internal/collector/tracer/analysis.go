@@ -170,6 +170,7 @@ func (a *evidenceAnalyzer) analyze(summary *proof.Prover) {
 	}
 	a.awaitSilentLinks(analysis)
 	a.awaitFingerprints()
+	a.checkAddressHolders()
 	// The path's counts omit the connections of a wildcard that have no mark, and those of its links and hops do not.
 	var pathCount, sectionCount uint64
 	for _, balance := range summary.Evidence.GetBalances() {

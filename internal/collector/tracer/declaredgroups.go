@@ -13,19 +13,20 @@ import (
 // failoverGroupBitCount is that of HopEvidence.failover_group_mask. Further groups share a bit, which only adds premises.
 const failoverGroupBitCount = 32
 
-// addDeclaredGroups adds the group of each switch that packets were sent to, unless the plan has it. Its members become hints.
-// Each collector derives them again, so they are not stored.
+// addDeclaredGroups adds the group of each switch that packets were sent to, and one for each switch that has answered an echo
+// at the address of another. The members become hints. Each collector derives them again, so they are not stored.
 func (t *Tracer) addDeclaredGroups() {
-	if t.config.ListFailoverGroup == nil || t.phase >= attaching {
+	if t.phase >= attaching {
 		return
 	}
 	for _, s := range t.sessions {
-		if !s.isAddressed {
-			continue
+		if s.isAddressed && t.config.ListFailoverGroup != nil {
+			t.addFailoverGroup(t.config.ListFailoverGroup(s.switchID))
 		}
-		memberIDs := t.config.ListFailoverGroup(s.switchID)
-		if len(memberIDs) > 1 && !slices.ContainsFunc(t.plan.GetFailoverGroups(), func(group *pb.FailoverGroup) bool { return containsAll(group, memberIDs) }) {
-			t.addFailoverGroup(memberIDs)
+		for _, period := range slices.Concat(s.status.GetAddressPeriods(), s.epoch.Watermark().GetAddressPeriods()) {
+			if peer, holderID := period.GetPeer(), period.GetHolderSwitchId(); holderID != peer {
+				t.addFailoverGroup([]string{min(peer, holderID), max(peer, holderID)})
+			}
 		}
 	}
 }
@@ -37,7 +38,11 @@ func containsAll(group *pb.FailoverGroup, switchIDs []string) bool {
 	})
 }
 
+// addFailoverGroup adds the group of the sorted memberIDs, unless the plan has one with all of them.
 func (t *Tracer) addFailoverGroup(memberIDs []string) {
+	if len(memberIDs) < 2 || slices.ContainsFunc(t.plan.GetFailoverGroups(), func(group *pb.FailoverGroup) bool { return containsAll(group, memberIDs) }) {
+		return
+	}
 	if t.plan == t.config.Plan {
 		t.plan = proto.CloneOf(t.plan)
 	}

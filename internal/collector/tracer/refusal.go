@@ -57,6 +57,7 @@ func (t *Tracer) sealEvidence(summary *pb.Evidence) (*pb.Evidence, []*pb.StoredR
 	}
 	for _, epoch := range sealed.GetEpochs() {
 		epoch.Sequences, epoch.IsComplete = nil, false
+		epoch.OmittedSequences = []*pb.Range{{Count: epoch.GetWatermark().GetRecordCount()}}
 	}
 	return sealed, nil
 }

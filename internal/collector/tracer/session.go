@@ -30,6 +30,8 @@ type session struct {
 	// ringScopes are the flows whose fingerprints it keeps as a standby.
 	ringScopes    []*pb.NetworkFlow
 	addressChecks []*pb.AddressCheck
+	// holderCheckTime is when the latest of those without a silent switch was added.
+	holderCheckTime time.Duration
 
 	// status is the latest one, received at statusTime; epoch is its epoch in the log.
 	status          *pb.HopStatus

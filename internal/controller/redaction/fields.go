@@ -47,14 +47,15 @@ var fieldClasses = parseFieldClasses(map[fieldClass]string{
 		Grant packet_ids
 		HopEvidence switch_id error counter_error samplers
 		SamplerStatus error stalls sample_matches tail_matches enclosed_matches
-		EpochEvidence switch_id clock_samples watermark gaps sequences counter_readings
+		EpochEvidence switch_id clock_samples watermark gaps sequences omitted_sequences counter_readings
 		Watermark samplers corrupt_marks counters flow_readings receive_drop_periods hop_readings delivery_readings fingerprint_answers
 		Watermark address_periods reception
 		CounterReading peer
 		FlowReading discards
 		HopReading peer
 		AddressPeriod peer silent_switch_id holder_switch_id unanswered
-		Reception ports senders
+		Reception ports senders outages
+		ReceptionOutage interval interface_name addresses
 		WatchedSender peer addresses
 		Event addressed_switch_id outer_header
 		Trail packet_ids steps
@@ -67,7 +68,7 @@ var fieldClasses = parseFieldClasses(map[fieldClass]string{
 		FingerprintMatch switch_id
 		MarkedFlow packet_ids
 		LinkHeaders sender_switch_id receiver_switch_id headers header_numbers
-		SentTunnel sender_switch_id receiver_switch_id source_address
+		SentTunnel sender_switch_id receiver_switch_id source_address destination_address
 		LateRecords switch_id batch
 		RecordBatch events flows gaps watermark receipt
 		SignedMessage payload signature certificates

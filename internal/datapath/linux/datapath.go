@@ -62,6 +62,7 @@ type datapath struct {
 	ovnReader   ovn.Reader
 	drops       dropCollector
 	senders     agentprocess.SenderTable
+	outages     agentprocess.OutageLog
 
 	liveness livenessChecks
 	// flushMutex is held during a flush of events.

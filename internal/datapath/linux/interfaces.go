@@ -150,6 +150,7 @@ func (d *datapath) applyTopology() error {
 	if err != nil {
 		return err
 	}
+	d.outages.Update(links, d.config.underlayInterfaces, d.clock.Now())
 	layout := describeLinks(links, d.topology, d.config.tunnelInterfaces)
 	roles, err := d.config.assignRoles(links, d.topology, layout)
 	previous := d.view.Load()

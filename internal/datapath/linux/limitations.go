@@ -42,6 +42,12 @@ func (d *datapath) refreshLimitations(refreshError error) {
 				"Packets in plain VXLAN and full-size packets leave without a mark.", "Give the tunnel interfaces a fixed TTL from 32 to 160, such as 64.")
 		}
 	}
+	for _, outage := range d.ListOutages() {
+		if outage.End == 0 {
+			addIfSet(pb.LimitationTopic_topic_host, "the underlay interface "+outage.InterfaceName+" is set down",
+				"No tunnel packet reaches the host by it, and no link to it is named.", "Set the interface up, or remove it from --underlay-interface.")
+		}
+	}
 	if d.nftables == nil {
 		addIfSet(pb.LimitationTopic_topic_firewall, "the agent does not read nftables", "A drop by the host's firewall has no rule.",
 			"Install nft, load the modules nf_tables and nft_meta_bridge, and restart the agent without --nftables=false.")

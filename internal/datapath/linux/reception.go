@@ -20,6 +20,9 @@ func (d *datapath) DescribeSender(peer string) ([]netip.Addr, time.Duration) {
 	return d.senders.DescribeSender(peer)
 }
 
+// ListOutages implements agent.ReceptionReporter.
+func (d *datapath) ListOutages() []agent.ReceptionOutage { return d.outages.ListOutages() }
+
 // findSolePort returns the UDP port of the host's tunnels with link, or 0 if they have several.
 func (v *hostView) findSolePort(link pb.Link) (sole uint16) {
 	for number, port := range v.tunnelPorts {

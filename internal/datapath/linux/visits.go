@@ -175,7 +175,7 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 		d.hooks.ClaimFingerprint(event)
 		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, isForeign: true})
 	case event.Kind == hooks.Arrived:
-		packet.IsAddressed = d.isAddressed(view, event)
+		packet.IsAddressed, packet.IsOuterFragment = d.isAddressed(view, event), event.IsOuterFragment != 0
 		logged := d.tracer.ArriveFromTunnel(peer, link, encodedMark, &packet)
 		if logged.IsMarked() {
 			d.hooks.ClaimFingerprint(event)

@@ -92,6 +92,7 @@ type adapter struct {
 	pipeline pipeline
 	agent    *agent.Agent
 	senders  agentprocess.SenderTable
+	outages  agentprocess.OutageLog
 
 	requestMutex sync.Mutex // Guards requests.
 	requests     requests

@@ -41,6 +41,7 @@ func (a *adapter) setPeers(ctx context.Context) error {
 	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return fmt.Errorf("list the interfaces: %w", err)
 	}
+	a.outages.Update(links, a.config.UnderlayInterfaces, a.clock.Now())
 	a.maxArrivalSize = 0
 	for _, link := range links {
 		if _, isUnderlay := a.underlays[link.Attrs().Index]; isUnderlay {

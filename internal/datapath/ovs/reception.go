@@ -21,3 +21,6 @@ func (a *adapter) ListWatchedPorts() []agent.WatchedPort {
 func (a *adapter) DescribeSender(peer string) ([]netip.Addr, time.Duration) {
 	return a.senders.DescribeSender(peer)
 }
+
+// ListOutages implements agent.ReceptionReporter.
+func (a *adapter) ListOutages() []agent.ReceptionOutage { return a.outages.ListOutages() }

@@ -45,6 +45,7 @@ type eventKey struct {
 	receiveDelayExponent                       uint32
 	markMissing, receiveDelayed, isRuleUnknown bool
 	isFlooded, isRouted                        bool
+	isOuterFragment                            bool
 	isAddressed, hasCompactMark                bool
 	peer, ruleID, ruleGroup, ruleText          string
 	isDefaultDeny                              bool
@@ -317,7 +318,7 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 	key := eventKey{
 		kind: event.GetKind(), link: event.GetLink(), hopIndex: event.GetHopIndex(), peer: event.GetPeer(),
 		fragmentOffset: event.GetFragmentOffset(), fragmentLength: event.GetFragmentLength(), isFlooded: event.GetIsFlooded(), isRouted: event.GetIsRouted(),
-		addressedSwitchID: event.GetAddressedSwitchId(), isAddressed: event.GetIsAddressed(),
+		addressedSwitchID: event.GetAddressedSwitchId(), isAddressed: event.GetIsAddressed(), isOuterFragment: event.GetIsOuterFragment(),
 		hasCompactMark: event.GetHasCompactMark(), markMissing: event.GetMarkMissing(),
 		receiveDelayed: event.GetReceiveDelayed(), receiveDelayExponent: event.GetReceiveDelayExponent(), concurrentCount: event.GetConcurrentCount(),
 		reason: drop.GetReason(), queue: drop.GetQueue(), mtu: drop.GetMtu(), isRuleUnknown: drop.GetIsRuleUnknown(),

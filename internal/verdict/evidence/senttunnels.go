@@ -14,11 +14,12 @@ func (s *summarizer) addSentTunnels(links []*suspectLink) {
 			header, encapsulation := s.log.outerHeaders.get(mark.from.outerHeaderNumber), s.log.events[mark.from.eventIndex].GetLink()
 			if !slices.ContainsFunc(s.evidence.GetSentTunnels(), func(known *pb.SentTunnel) bool {
 				return known.GetSenderSwitchId() == link.senderID && known.GetReceiverSwitchId() == link.receiverID && known.GetLink() == encapsulation &&
-					known.GetSourceAddress() == header.sourceAddress && known.GetDestinationPort() == header.destinationPort
+					known.GetSourceAddress() == header.sourceAddress && known.GetDestinationAddress() == header.destinationAddress && known.GetDestinationPort() == header.destinationPort
 			}) {
 				s.evidence.SentTunnels = append(s.evidence.SentTunnels, &pb.SentTunnel{
 					SenderSwitchId: link.senderID, ReceiverSwitchId: link.receiverID, Link: encapsulation,
-					SourceAddress: header.sourceAddress, DestinationPort: header.destinationPort, IsSourceRecognized: s.isSourceRecognized(link, header.sourceAddress),
+					SourceAddress: header.sourceAddress, DestinationAddress: header.destinationAddress, DestinationPort: header.destinationPort,
+					IsSourceRecognized: s.isSourceRecognized(link, header.sourceAddress),
 				})
 			}
 		}

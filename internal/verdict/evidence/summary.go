@@ -173,7 +173,8 @@ func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
 	epochs := sealed.Epochs
 	sealed.Epochs = nil
 	for index, facts := range epochs {
-		facts.Sequences = l.listSummarized(l.epochs[index]).encode()
+		summarized := l.listSummarized(l.epochs[index])
+		facts.Sequences, facts.OmittedSequences = summarized.encode(), l.epochs[index].listOmitted(summarized).encode()
 		if len(facts.Sequences) == 0 &&
 			!slices.ContainsFunc(sealed.GetHops(), func(hop *pb.HopEvidence) bool { return hop.GetSwitchId() == facts.GetSwitchId() }) {
 			continue

@@ -113,6 +113,8 @@ const (
 	ReceptionStated
 	// StandbysObserved: A standby on the path meets the premises of any other, and an unanswered echo excludes none.
 	StandbysObserved
+	// SequencesCovered: The evidence lists every record that precedes a watermark, also those of other traces' packets.
+	SequencesCovered
 	// FloodedEntries: A gateway that discards packets which another gateway gets too may have had only flooded copies.
 	FloodedEntries
 	// DeliveryBalances: The connections of a wildcard that had no mark must be counted at their delivery, and partial counts state no zero.
@@ -172,6 +174,7 @@ var formatRanges = [...]struct{ first, last uint32 }{
 
 	ReceptionStated:  {6, FormatVersion},
 	StandbysObserved: {6, FormatVersion},
+	SequencesCovered: {6, FormatVersion},
 	FloodedEntries:   {6, FormatVersion},
 
 	DeliveryBalances:  {6, FormatVersion},

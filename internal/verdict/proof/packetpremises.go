@@ -44,7 +44,7 @@ var watermarkPassed = premise[packetQuestion]{"WatermarkPassed", pb.Inconclusive
 }}
 
 var recordsComplete = premise[packetQuestion]{"RecordsComplete", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
-	return q.CheckRecordsComplete(q.epoch, q.getArrival())
+	return q.explainOuterFragment(q.CheckRecordsComplete(q.epoch, q.getArrival()))
 }}
 
 // The leave is logged after the send, so only the arrive gives a time before it.

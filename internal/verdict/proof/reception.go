@@ -9,12 +9,24 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// The details of packets that vanished on the way to a switch which may not have watched for them. The last two are prefixes.
+// The details of packets that vanished on the way to a switch which may not have watched for them. All but the first are prefixes.
 const (
 	UnknownReceptionDetail = "its agent does not state which tunnels it watches"
 	UnwatchedPortPrefix    = "its agent does not watch "
+	UnderlayDownPrefix     = "its underlay interface was set down: "
 	UnwatchedSourcePrefix  = "its peers did not have "
 )
+
+// UnreassembledDetail is the detail of packets that have no record after the first fragment of their tunnel packet.
+const UnreassembledDetail = "the tunnel packets arrived in fragments and were not seen reassembled, so the underlay may have lost later fragments"
+
+// explainOuterFragment returns result, that of a hop's records, with the cause that arrive gives for an unknown outcome.
+func (q *packetQuestion) explainOuterFragment(result fact.Result) fact.Result {
+	if result.State != fact.Fails || result.Cause == nil || !result.Cause.IsUnobserved || q.last != q.arrive || !q.GetEvent(q.arrive).GetIsOuterFragment() {
+		return result
+	}
+	return q.failWithDetail(q.epoch.Hop, fact.Overflowed, UnreassembledDetail)
+}
 
 // A switch is armed only for the tunnel packets that its hooks see and attribute to their sender.
 var tunnelWatched = premise[packetQuestion]{"TunnelWatched", pb.InconclusiveReason_hop_not_armed, func(q *packetQuestion) fact.Result {
@@ -40,6 +52,10 @@ func (q *packetQuestion) checkTunnelWatched(epoch *fact.Epoch) fact.Result {
 		tunnels = []*pb.SentTunnel{{Link: leave.GetLink()}}
 	}
 	for _, tunnel := range tunnels {
+		// A standby without its underlay has got nothing, and the sender's packets for the receiver were not meant for it.
+		if outage := q.findOutage(epoch, tunnel); outage != nil && epoch.Hop == q.receiver {
+			return q.failUnwatched(epoch.Hop, UnderlayDownPrefix+outage.GetInterfaceName())
+		}
 		if !watchesPort(reception, tunnel) {
 			return q.failUnwatched(epoch.Hop, describeUnwatchedPort(tunnel))
 		}
@@ -49,6 +65,18 @@ func (q *packetQuestion) checkTunnelWatched(epoch *fact.Epoch) fact.Result {
 		}
 	}
 	return fact.Result{}
+}
+
+// findOutage returns an outage of epoch that may have kept the packets of tunnel from its hooks, or nil.
+func (q *packetQuestion) findOutage(epoch *fact.Epoch, tunnel *pb.SentTunnel) *pb.ReceptionOutage {
+	for _, outage := range epoch.GetWatermark().GetReception().GetOutages() {
+		interval := fact.Interval{Start: epoch.NewTime(outage.GetInterval().GetStart()), End: epoch.NewTime(outage.GetInterval().GetEnd())}
+		mayHaveAddress := len(outage.GetAddresses()) == 0 || tunnel.GetDestinationAddress() == "" || slices.Contains(outage.GetAddresses(), tunnel.GetDestinationAddress())
+		if mayHaveAddress && interval.MayOverlap(q.transit) {
+			return outage
+		}
+	}
+	return nil
 }
 
 func watchesPort(reception *pb.Reception, tunnel *pb.SentTunnel) bool {
@@ -80,14 +108,18 @@ func describeUnwatchedSource(tunnel *pb.SentTunnel, senderID string) string {
 	return UnwatchedSourcePrefix + tunnel.GetSourceAddress() + " for " + senderID + ", which sent from that address"
 }
 
-// failUnwatched returns one fact for all packets with hop and detail, so that their conclusions are equal.
 func (p *Prover) failUnwatched(hop *fact.Hop, detail string) fact.Result {
-	key := linkFactKey{kind: fact.TunnelUnwatched, receiver: hop, detail: detail}
+	return p.failWithDetail(hop, fact.TunnelUnwatched, detail)
+}
+
+// failWithDetail returns one fact for all packets with hop, kind and detail, so that their conclusions are equal.
+func (p *Prover) failWithDetail(hop *fact.Hop, kind fact.Kind, detail string) fact.Result {
+	key := linkFactKey{kind: kind, receiver: hop, detail: detail}
 	if p.linkFacts == nil {
 		p.linkFacts = map[linkFactKey]*fact.Fact{}
 	}
 	if p.linkFacts[key] == nil {
-		p.linkFacts[key] = &fact.Fact{Kind: fact.TunnelUnwatched, SwitchID: hop.GetSwitchId(), Valid: fact.Always, Detail: detail}
+		p.linkFacts[key] = &fact.Fact{Kind: kind, SwitchID: hop.GetSwitchId(), Valid: fact.Always, Detail: detail}
 	}
 	return hop.Fail(p.linkFacts[key])
 }

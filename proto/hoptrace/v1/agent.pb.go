@@ -1119,7 +1119,7 @@ func (x *KeyStatus) GetRecordCount() uint32 {
 type AddressCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
-	// A member of the failover group of peer, or peer.
+	// A member of the failover group of peer, or peer. If it is empty, the periods only show who has the address.
 	SilentSwitchId string `protobuf:"bytes,2,opt,name=silent_switch_id,json=silentSwitchId,proto3" json:"silent_switch_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -724,7 +724,8 @@ type SentTunnel struct {
 	SourceAddress    string                 `protobuf:"bytes,4,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
 	DestinationPort  uint32                 `protobuf:"varint,5,opt,name=destination_port,json=destinationPort,proto3" json:"destination_port,omitempty"`
 	// The receiver has attributed another packet with source_address to the sender. The underlay may translate that address.
-	IsSourceRecognized bool `protobuf:"varint,6,opt,name=is_source_recognized,json=isSourceRecognized,proto3" json:"is_source_recognized,omitempty"`
+	IsSourceRecognized bool   `protobuf:"varint,6,opt,name=is_source_recognized,json=isSourceRecognized,proto3" json:"is_source_recognized,omitempty"`
+	DestinationAddress string `protobuf:"bytes,7,opt,name=destination_address,json=destinationAddress,proto3" json:"destination_address,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -799,6 +800,13 @@ func (x *SentTunnel) GetIsSourceRecognized() bool {
 		return x.IsSourceRecognized
 	}
 	return false
+}
+
+func (x *SentTunnel) GetDestinationAddress() string {
+	if x != nil {
+		return x.DestinationAddress
+	}
+	return ""
 }
 
 // MarkedFlow is a part of a wildcard, with the packets that were marked in it.
@@ -2063,8 +2071,11 @@ type EpochEvidence struct {
 	MissesFirstRecord bool `protobuf:"varint,15,opt,name=misses_first_record,json=missesFirstRecord,proto3" json:"misses_first_record,omitempty"`
 	// The watermark's corrupt_marks is complete from this time on.
 	CorruptMarksSince *int64 `protobuf:"varint,16,opt,name=corrupt_marks_since,json=corruptMarksSince,proto3,oneof" json:"corrupt_marks_since,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From format_version 6 on: the other records that the collector held, such as those of other traces' packets with the compact mark.
+	// With sequences and gaps, they must cover the watermark's record_count.
+	OmittedSequences []*Range `protobuf:"bytes,460,rep,name=omitted_sequences,json=omittedSequences,proto3" json:"omitted_sequences,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *EpochEvidence) Reset() {
@@ -2221,6 +2232,13 @@ func (x *EpochEvidence) GetCorruptMarksSince() int64 {
 		return *x.CorruptMarksSince
 	}
 	return 0
+}
+
+func (x *EpochEvidence) GetOmittedSequences() []*Range {
+	if x != nil {
+		return x.OmittedSequences
+	}
+	return nil
 }
 
 // ClockSample relates a hop's clock to the collector's: request_time precedes receive_time, and reply_time
@@ -2692,7 +2710,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\fmarked_flows\x18\xf2\x02 \x03(\v2\x17.hoptrace.v1.MarkedFlowR\vmarkedFlows\x12<\n" +
 	"\flink_headers\x18\xde\x02 \x03(\v2\x18.hoptrace.v1.LinkHeadersR\vlinkHeaders\x12/\n" +
 	"\x13unlisted_switch_ids\x18\xb8\x03 \x03(\tR\x11unlistedSwitchIds\x12;\n" +
-	"\fsent_tunnels\x18\xcc\x03 \x03(\v2\x17.hoptrace.v1.SentTunnelR\vsentTunnelsJ\x04\b\x15\x10\x16\"\x8f\x02\n" +
+	"\fsent_tunnels\x18\xcc\x03 \x03(\v2\x17.hoptrace.v1.SentTunnelR\vsentTunnelsJ\x04\b\x15\x10\x16\"\xc0\x02\n" +
 	"\n" +
 	"SentTunnel\x12(\n" +
 	"\x10sender_switch_id\x18\x01 \x01(\tR\x0esenderSwitchId\x12,\n" +
@@ -2700,7 +2718,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x04link\x18\x03 \x01(\x0e2\x11.hoptrace.v1.LinkR\x04link\x12%\n" +
 	"\x0esource_address\x18\x04 \x01(\tR\rsourceAddress\x12)\n" +
 	"\x10destination_port\x18\x05 \x01(\rR\x0fdestinationPort\x120\n" +
-	"\x14is_source_recognized\x18\x06 \x01(\bR\x12isSourceRecognized\"R\n" +
+	"\x14is_source_recognized\x18\x06 \x01(\bR\x12isSourceRecognized\x12/\n" +
+	"\x13destination_address\x18\a \x01(\tR\x12destinationAddress\"R\n" +
 	"\n" +
 	"MarkedFlow\x12%\n" +
 	"\x04flow\x18\x01 \x01(\v2\x11.hoptrace.v1.FlowR\x04flow\x12\x1d\n" +
@@ -2811,7 +2830,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x14is_collector_failure\x18( \x01(\bR\x12isCollectorFailure\x12,\n" +
 	"\x12may_discard_probes\x18\x10 \x01(\bR\x10mayDiscardProbes\x121\n" +
 	"\x14is_reception_unknown\x18\xcc\x03 \x01(\bR\x12isReceptionUnknownB\r\n" +
-	"\v_idle_until\"\xd3\x06\n" +
+	"\v_idle_until\"\x95\a\n" +
 	"\rEpochEvidence\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x1c\n" +
@@ -2833,7 +2852,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"isComplete\x12(\n" +
 	"\runarmed_until\x18\x0e \x01(\x03H\x01R\funarmedUntil\x88\x01\x01\x12.\n" +
 	"\x13misses_first_record\x18\x0f \x01(\bR\x11missesFirstRecord\x123\n" +
-	"\x13corrupt_marks_since\x18\x10 \x01(\x03H\x02R\x11corruptMarksSince\x88\x01\x01B\x14\n" +
+	"\x13corrupt_marks_since\x18\x10 \x01(\x03H\x02R\x11corruptMarksSince\x88\x01\x01\x12@\n" +
+	"\x11omitted_sequences\x18\xcc\x03 \x03(\v2\x12.hoptrace.v1.RangeR\x10omittedSequencesB\x14\n" +
 	"\x12_first_record_timeB\x10\n" +
 	"\x0e_unarmed_untilB\x16\n" +
 	"\x14_corrupt_marks_since\"\x97\x01\n" +
@@ -3030,13 +3050,14 @@ var file_hoptrace_v1_evidence_proto_depIdxs = []int32{
 	36, // 42: hoptrace.v1.EpochEvidence.gaps:type_name -> hoptrace.v1.Gap
 	31, // 43: hoptrace.v1.EpochEvidence.sequences:type_name -> hoptrace.v1.Range
 	37, // 44: hoptrace.v1.EpochEvidence.counter_readings:type_name -> hoptrace.v1.CounterReading
-	22, // 45: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
-	1,  // 46: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	31, // 45: hoptrace.v1.EpochEvidence.omitted_sequences:type_name -> hoptrace.v1.Range
+	22, // 46: hoptrace.v1.Trail.steps:type_name -> hoptrace.v1.Step
+	1,  // 47: hoptrace.v1.Step.mark_check:type_name -> hoptrace.v1.MarkCheck
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_evidence_proto_init() }

@@ -857,9 +857,11 @@ type Event struct {
 	// Set on a leave to a tunnel, if the switch knows it. Evidence has it in link_headers instead.
 	OuterHeader *OuterHeader `protobuf:"bytes,350,opt,name=outer_header,json=outerHeader,proto3" json:"outer_header,omitempty"`
 	// Set on a leave to a VM's port whose guest has read no packet for over 1 s, although earlier ones wait for it.
-	IsUnread      bool `protobuf:"varint,440,opt,name=is_unread,json=isUnread,proto3" json:"is_unread,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnread bool `protobuf:"varint,440,opt,name=is_unread,json=isUnread,proto3" json:"is_unread,omitempty"`
+	// Set on an arrive from a tunnel if only the first fragment of the tunnel packet is known to have arrived.
+	IsOuterFragment bool `protobuf:"varint,460,opt,name=is_outer_fragment,json=isOuterFragment,proto3" json:"is_outer_fragment,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -1021,6 +1023,13 @@ func (x *Event) GetOuterHeader() *OuterHeader {
 func (x *Event) GetIsUnread() bool {
 	if x != nil {
 		return x.IsUnread
+	}
+	return false
+}
+
+func (x *Event) GetIsOuterFragment() bool {
+	if x != nil {
+		return x.IsOuterFragment
 	}
 	return false
 }
@@ -1493,7 +1502,9 @@ type Reception struct {
 	// If there are none, the hooks recognize each encapsulation on every UDP port.
 	Ports []*WatchedPort `protobuf:"bytes,1,rep,name=ports,proto3" json:"ports,omitempty"`
 	// The peers that the trace's records, receive counters and fingerprint queries have named.
-	Senders       []*WatchedSender `protobuf:"bytes,2,rep,name=senders,proto3" json:"senders,omitempty"`
+	Senders []*WatchedSender `protobuf:"bytes,2,rep,name=senders,proto3" json:"senders,omitempty"`
+	// The latest periods in which the switch had turned off an underlay interface, oldest first.
+	Outages       []*ReceptionOutage `protobuf:"bytes,3,rep,name=outages,proto3" json:"outages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1542,6 +1553,76 @@ func (x *Reception) GetSenders() []*WatchedSender {
 	return nil
 }
 
+func (x *Reception) GetOutages() []*ReceptionOutage {
+	if x != nil {
+		return x.Outages
+	}
+	return nil
+}
+
+// ReceptionOutage is a period in which no tunnel packet could reach the hooks, for a cause in the switch itself.
+type ReceptionOutage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its end is the watermark's time, or later, while it lasts.
+	Interval      *Interval `protobuf:"bytes,1,opt,name=interval,proto3" json:"interval,omitempty"`
+	InterfaceName string    `protobuf:"bytes,2,opt,name=interface_name,json=interfaceName,proto3" json:"interface_name,omitempty"`
+	// The outer destination addresses that it concerns. If there are none, it concerns all.
+	Addresses     []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceptionOutage) Reset() {
+	*x = ReceptionOutage{}
+	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceptionOutage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceptionOutage) ProtoMessage() {}
+
+func (x *ReceptionOutage) ProtoReflect() protoreflect.Message {
+	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceptionOutage.ProtoReflect.Descriptor instead.
+func (*ReceptionOutage) Descriptor() ([]byte, []int) {
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReceptionOutage) GetInterval() *Interval {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
+func (x *ReceptionOutage) GetInterfaceName() string {
+	if x != nil {
+		return x.InterfaceName
+	}
+	return ""
+}
+
+func (x *ReceptionOutage) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 type WatchedPort struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	UdpPort       uint32                 `protobuf:"varint,1,opt,name=udp_port,json=udpPort,proto3" json:"udp_port,omitempty"`
@@ -1552,7 +1633,7 @@ type WatchedPort struct {
 
 func (x *WatchedPort) Reset() {
 	*x = WatchedPort{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1645,7 @@ func (x *WatchedPort) String() string {
 func (*WatchedPort) ProtoMessage() {}
 
 func (x *WatchedPort) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[9]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1658,7 @@ func (x *WatchedPort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchedPort.ProtoReflect.Descriptor instead.
 func (*WatchedPort) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchedPort) GetUdpPort() uint32 {
@@ -1606,7 +1687,7 @@ type WatchedSender struct {
 
 func (x *WatchedSender) Reset() {
 	*x = WatchedSender{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1699,7 @@ func (x *WatchedSender) String() string {
 func (*WatchedSender) ProtoMessage() {}
 
 func (x *WatchedSender) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[10]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1712,7 @@ func (x *WatchedSender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchedSender.ProtoReflect.Descriptor instead.
 func (*WatchedSender) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchedSender) GetPeer() string {
@@ -1674,7 +1755,7 @@ type AddressPeriod struct {
 
 func (x *AddressPeriod) Reset() {
 	*x = AddressPeriod{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1767,7 @@ func (x *AddressPeriod) String() string {
 func (*AddressPeriod) ProtoMessage() {}
 
 func (x *AddressPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[11]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1780,7 @@ func (x *AddressPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressPeriod.ProtoReflect.Descriptor instead.
 func (*AddressPeriod) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AddressPeriod) GetPeer() string {
@@ -1775,7 +1856,7 @@ type FingerprintAnswer struct {
 
 func (x *FingerprintAnswer) Reset() {
 	*x = FingerprintAnswer{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1868,7 @@ func (x *FingerprintAnswer) String() string {
 func (*FingerprintAnswer) ProtoMessage() {}
 
 func (x *FingerprintAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[12]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1881,7 @@ func (x *FingerprintAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FingerprintAnswer.ProtoReflect.Descriptor instead.
 func (*FingerprintAnswer) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FingerprintAnswer) GetQueryId() uint64 {
@@ -1868,7 +1949,7 @@ type HopReading struct {
 
 func (x *HopReading) Reset() {
 	*x = HopReading{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1961,7 @@ func (x *HopReading) String() string {
 func (*HopReading) ProtoMessage() {}
 
 func (x *HopReading) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[13]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1974,7 @@ func (x *HopReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopReading.ProtoReflect.Descriptor instead.
 func (*HopReading) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HopReading) GetSamplerId() uint64 {
@@ -1960,7 +2041,7 @@ type FlowReading struct {
 
 func (x *FlowReading) Reset() {
 	*x = FlowReading{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2053,7 @@ func (x *FlowReading) String() string {
 func (*FlowReading) ProtoMessage() {}
 
 func (x *FlowReading) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[14]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2066,7 @@ func (x *FlowReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowReading.ProtoReflect.Descriptor instead.
 func (*FlowReading) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FlowReading) GetSequence() uint32 {
@@ -2021,7 +2102,7 @@ type DiscardCount struct {
 
 func (x *DiscardCount) Reset() {
 	*x = DiscardCount{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2114,7 @@ func (x *DiscardCount) String() string {
 func (*DiscardCount) ProtoMessage() {}
 
 func (x *DiscardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[15]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2127,7 @@ func (x *DiscardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardCount.ProtoReflect.Descriptor instead.
 func (*DiscardCount) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DiscardCount) GetDrop() *Drop {
@@ -2137,7 +2218,7 @@ type SamplerStatus struct {
 
 func (x *SamplerStatus) Reset() {
 	*x = SamplerStatus{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2230,7 @@ func (x *SamplerStatus) String() string {
 func (*SamplerStatus) ProtoMessage() {}
 
 func (x *SamplerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[16]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2243,7 @@ func (x *SamplerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplerStatus.ProtoReflect.Descriptor instead.
 func (*SamplerStatus) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SamplerStatus) GetSamplerId() uint64 {
@@ -2373,7 +2454,7 @@ type MatchCounts struct {
 
 func (x *MatchCounts) Reset() {
 	*x = MatchCounts{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2466,7 @@ func (x *MatchCounts) String() string {
 func (*MatchCounts) ProtoMessage() {}
 
 func (x *MatchCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[17]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2479,7 @@ func (x *MatchCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchCounts.ProtoReflect.Descriptor instead.
 func (*MatchCounts) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MatchCounts) GetMatchedCount() uint64 {
@@ -2428,7 +2509,7 @@ type CorruptMarks struct {
 
 func (x *CorruptMarks) Reset() {
 	*x = CorruptMarks{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2521,7 @@ func (x *CorruptMarks) String() string {
 func (*CorruptMarks) ProtoMessage() {}
 
 func (x *CorruptMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[18]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2534,7 @@ func (x *CorruptMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorruptMarks.ProtoReflect.Descriptor instead.
 func (*CorruptMarks) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CorruptMarks) GetFlowHash() uint32 {
@@ -2500,7 +2581,7 @@ type CounterReading struct {
 
 func (x *CounterReading) Reset() {
 	*x = CounterReading{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2593,7 @@ func (x *CounterReading) String() string {
 func (*CounterReading) ProtoMessage() {}
 
 func (x *CounterReading) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[19]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2606,7 @@ func (x *CounterReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterReading.ProtoReflect.Descriptor instead.
 func (*CounterReading) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CounterReading) GetPeer() string {
@@ -2602,7 +2683,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2695,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[20]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2708,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Range) GetFirst() uint32 {
@@ -2655,7 +2736,7 @@ type Interval struct {
 
 func (x *Interval) Reset() {
 	*x = Interval{}
-	mi := &file_hoptrace_v1_record_proto_msgTypes[21]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2748,7 @@ func (x *Interval) String() string {
 func (*Interval) ProtoMessage() {}
 
 func (x *Interval) ProtoReflect() protoreflect.Message {
-	mi := &file_hoptrace_v1_record_proto_msgTypes[21]
+	mi := &file_hoptrace_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2761,7 @@ func (x *Interval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interval.ProtoReflect.Descriptor instead.
 func (*Interval) Descriptor() ([]byte, []int) {
-	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_hoptrace_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Interval) GetStart() int64 {
@@ -2733,7 +2814,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\fallow_groups\x18\x16 \x01(\tR\vallowGroups\x12\x17\n" +
 	"\x06detail\x18\x91\x01 \x01(\tR\x06detail\x12 \n" +
 	"\vtunnel_peer\x18\xb8\x03 \x01(\tR\n" +
-	"tunnelPeer\"\xe7\x05\n" +
+	"tunnelPeer\"\x94\x06\n" +
 	"\x05Event\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hoptrace.v1.EventKindR\x04kind\x12\x1b\n" +
 	"\thop_index\x18\x02 \x01(\rR\bhopIndex\x12%\n" +
@@ -2755,7 +2836,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x10concurrent_count\x18\xb7\x02 \x01(\rR\x0fconcurrentCount\x12/\n" +
 	"\x13addressed_switch_id\x18\x83\x01 \x01(\tR\x11addressedSwitchId\x12<\n" +
 	"\fouter_header\x18\xde\x02 \x01(\v2\x18.hoptrace.v1.OuterHeaderR\vouterHeader\x12\x1c\n" +
-	"\tis_unread\x18\xb8\x03 \x01(\bR\bisUnread\"\xef\x02\n" +
+	"\tis_unread\x18\xb8\x03 \x01(\bR\bisUnread\x12+\n" +
+	"\x11is_outer_fragment\x18\xcc\x03 \x01(\bR\x0fisOuterFragment\"\xef\x02\n" +
 	"\x03Gap\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\rR\rfirstSequence\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x12\x1d\n" +
@@ -2806,10 +2888,15 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x0faddress_periods\x18\x82\x01 \x03(\v2\x1a.hoptrace.v1.AddressPeriodR\x0eaddressPeriods\x12$\n" +
 	"\rrequires_keys\x18\xec\x04 \x01(\bR\frequiresKeys\x125\n" +
 	"\treception\x18\xcc\x03 \x01(\v2\x16.hoptrace.v1.ReceptionR\treceptionB\x16\n" +
-	"\x14_corrupt_marks_since\"q\n" +
+	"\x14_corrupt_marks_since\"\xa9\x01\n" +
 	"\tReception\x12.\n" +
 	"\x05ports\x18\x01 \x03(\v2\x18.hoptrace.v1.WatchedPortR\x05ports\x124\n" +
-	"\asenders\x18\x02 \x03(\v2\x1a.hoptrace.v1.WatchedSenderR\asenders\"O\n" +
+	"\asenders\x18\x02 \x03(\v2\x1a.hoptrace.v1.WatchedSenderR\asenders\x126\n" +
+	"\aoutages\x18\x03 \x03(\v2\x1c.hoptrace.v1.ReceptionOutageR\aoutages\"\x89\x01\n" +
+	"\x0fReceptionOutage\x121\n" +
+	"\binterval\x18\x01 \x01(\v2\x15.hoptrace.v1.IntervalR\binterval\x12%\n" +
+	"\x0einterface_name\x18\x02 \x01(\tR\rinterfaceName\x12\x1c\n" +
+	"\taddresses\x18\x03 \x03(\tR\taddresses\"O\n" +
 	"\vWatchedPort\x12\x19\n" +
 	"\budp_port\x18\x01 \x01(\rR\audpPort\x12%\n" +
 	"\x04link\x18\x02 \x01(\x0e2\x11.hoptrace.v1.LinkR\x04link\"W\n" +
@@ -3014,7 +3101,7 @@ func file_hoptrace_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_hoptrace_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_hoptrace_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_hoptrace_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_hoptrace_v1_record_proto_goTypes = []any{
 	(EventKind)(0),            // 0: hoptrace.v1.EventKind
 	(Link)(0),                 // 1: hoptrace.v1.Link
@@ -3031,21 +3118,22 @@ var file_hoptrace_v1_record_proto_goTypes = []any{
 	(*RecordBatch)(nil),       // 12: hoptrace.v1.RecordBatch
 	(*Watermark)(nil),         // 13: hoptrace.v1.Watermark
 	(*Reception)(nil),         // 14: hoptrace.v1.Reception
-	(*WatchedPort)(nil),       // 15: hoptrace.v1.WatchedPort
-	(*WatchedSender)(nil),     // 16: hoptrace.v1.WatchedSender
-	(*AddressPeriod)(nil),     // 17: hoptrace.v1.AddressPeriod
-	(*FingerprintAnswer)(nil), // 18: hoptrace.v1.FingerprintAnswer
-	(*HopReading)(nil),        // 19: hoptrace.v1.HopReading
-	(*FlowReading)(nil),       // 20: hoptrace.v1.FlowReading
-	(*DiscardCount)(nil),      // 21: hoptrace.v1.DiscardCount
-	(*SamplerStatus)(nil),     // 22: hoptrace.v1.SamplerStatus
-	(*MatchCounts)(nil),       // 23: hoptrace.v1.MatchCounts
-	(*CorruptMarks)(nil),      // 24: hoptrace.v1.CorruptMarks
-	(*CounterReading)(nil),    // 25: hoptrace.v1.CounterReading
-	(*Range)(nil),             // 26: hoptrace.v1.Range
-	(*Interval)(nil),          // 27: hoptrace.v1.Interval
-	(*OuterHeader)(nil),       // 28: hoptrace.v1.OuterHeader
-	(*SignedMessage)(nil),     // 29: hoptrace.v1.SignedMessage
+	(*ReceptionOutage)(nil),   // 15: hoptrace.v1.ReceptionOutage
+	(*WatchedPort)(nil),       // 16: hoptrace.v1.WatchedPort
+	(*WatchedSender)(nil),     // 17: hoptrace.v1.WatchedSender
+	(*AddressPeriod)(nil),     // 18: hoptrace.v1.AddressPeriod
+	(*FingerprintAnswer)(nil), // 19: hoptrace.v1.FingerprintAnswer
+	(*HopReading)(nil),        // 20: hoptrace.v1.HopReading
+	(*FlowReading)(nil),       // 21: hoptrace.v1.FlowReading
+	(*DiscardCount)(nil),      // 22: hoptrace.v1.DiscardCount
+	(*SamplerStatus)(nil),     // 23: hoptrace.v1.SamplerStatus
+	(*MatchCounts)(nil),       // 24: hoptrace.v1.MatchCounts
+	(*CorruptMarks)(nil),      // 25: hoptrace.v1.CorruptMarks
+	(*CounterReading)(nil),    // 26: hoptrace.v1.CounterReading
+	(*Range)(nil),             // 27: hoptrace.v1.Range
+	(*Interval)(nil),          // 28: hoptrace.v1.Interval
+	(*OuterHeader)(nil),       // 29: hoptrace.v1.OuterHeader
+	(*SignedMessage)(nil),     // 30: hoptrace.v1.SignedMessage
 }
 var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	6,  // 0: hoptrace.v1.NetworkFlow.flow:type_name -> hoptrace.v1.Flow
@@ -3054,38 +3142,40 @@ var file_hoptrace_v1_record_proto_depIdxs = []int32{
 	0,  // 3: hoptrace.v1.Event.kind:type_name -> hoptrace.v1.EventKind
 	1,  // 4: hoptrace.v1.Event.link:type_name -> hoptrace.v1.Link
 	9,  // 5: hoptrace.v1.Event.drop:type_name -> hoptrace.v1.Drop
-	28, // 6: hoptrace.v1.Event.outer_header:type_name -> hoptrace.v1.OuterHeader
+	29, // 6: hoptrace.v1.Event.outer_header:type_name -> hoptrace.v1.OuterHeader
 	10, // 7: hoptrace.v1.RecordBatch.events:type_name -> hoptrace.v1.Event
 	8,  // 8: hoptrace.v1.RecordBatch.flows:type_name -> hoptrace.v1.NetworkFlow
 	11, // 9: hoptrace.v1.RecordBatch.gaps:type_name -> hoptrace.v1.Gap
 	13, // 10: hoptrace.v1.RecordBatch.watermark:type_name -> hoptrace.v1.Watermark
-	29, // 11: hoptrace.v1.RecordBatch.receipt:type_name -> hoptrace.v1.SignedMessage
-	22, // 12: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
-	24, // 13: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
-	25, // 14: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
-	20, // 15: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
-	27, // 16: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
-	19, // 17: hoptrace.v1.Watermark.hop_readings:type_name -> hoptrace.v1.HopReading
-	25, // 18: hoptrace.v1.Watermark.delivery_readings:type_name -> hoptrace.v1.CounterReading
-	18, // 19: hoptrace.v1.Watermark.fingerprint_answers:type_name -> hoptrace.v1.FingerprintAnswer
-	17, // 20: hoptrace.v1.Watermark.address_periods:type_name -> hoptrace.v1.AddressPeriod
+	30, // 11: hoptrace.v1.RecordBatch.receipt:type_name -> hoptrace.v1.SignedMessage
+	23, // 12: hoptrace.v1.Watermark.samplers:type_name -> hoptrace.v1.SamplerStatus
+	25, // 13: hoptrace.v1.Watermark.corrupt_marks:type_name -> hoptrace.v1.CorruptMarks
+	26, // 14: hoptrace.v1.Watermark.counters:type_name -> hoptrace.v1.CounterReading
+	21, // 15: hoptrace.v1.Watermark.flow_readings:type_name -> hoptrace.v1.FlowReading
+	28, // 16: hoptrace.v1.Watermark.receive_drop_periods:type_name -> hoptrace.v1.Interval
+	20, // 17: hoptrace.v1.Watermark.hop_readings:type_name -> hoptrace.v1.HopReading
+	26, // 18: hoptrace.v1.Watermark.delivery_readings:type_name -> hoptrace.v1.CounterReading
+	19, // 19: hoptrace.v1.Watermark.fingerprint_answers:type_name -> hoptrace.v1.FingerprintAnswer
+	18, // 20: hoptrace.v1.Watermark.address_periods:type_name -> hoptrace.v1.AddressPeriod
 	14, // 21: hoptrace.v1.Watermark.reception:type_name -> hoptrace.v1.Reception
-	15, // 22: hoptrace.v1.Reception.ports:type_name -> hoptrace.v1.WatchedPort
-	16, // 23: hoptrace.v1.Reception.senders:type_name -> hoptrace.v1.WatchedSender
-	1,  // 24: hoptrace.v1.WatchedPort.link:type_name -> hoptrace.v1.Link
-	27, // 25: hoptrace.v1.AddressPeriod.unanswered:type_name -> hoptrace.v1.Interval
-	21, // 26: hoptrace.v1.FlowReading.discards:type_name -> hoptrace.v1.DiscardCount
-	9,  // 27: hoptrace.v1.DiscardCount.drop:type_name -> hoptrace.v1.Drop
-	5,  // 28: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
-	27, // 29: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
-	23, // 30: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
-	23, // 31: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
-	23, // 32: hoptrace.v1.SamplerStatus.enclosed_matches:type_name -> hoptrace.v1.MatchCounts
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	16, // 22: hoptrace.v1.Reception.ports:type_name -> hoptrace.v1.WatchedPort
+	17, // 23: hoptrace.v1.Reception.senders:type_name -> hoptrace.v1.WatchedSender
+	15, // 24: hoptrace.v1.Reception.outages:type_name -> hoptrace.v1.ReceptionOutage
+	28, // 25: hoptrace.v1.ReceptionOutage.interval:type_name -> hoptrace.v1.Interval
+	1,  // 26: hoptrace.v1.WatchedPort.link:type_name -> hoptrace.v1.Link
+	28, // 27: hoptrace.v1.AddressPeriod.unanswered:type_name -> hoptrace.v1.Interval
+	22, // 28: hoptrace.v1.FlowReading.discards:type_name -> hoptrace.v1.DiscardCount
+	9,  // 29: hoptrace.v1.DiscardCount.drop:type_name -> hoptrace.v1.Drop
+	5,  // 30: hoptrace.v1.SamplerStatus.state:type_name -> hoptrace.v1.SamplerState
+	28, // 31: hoptrace.v1.SamplerStatus.stalls:type_name -> hoptrace.v1.Interval
+	24, // 32: hoptrace.v1.SamplerStatus.sample_matches:type_name -> hoptrace.v1.MatchCounts
+	24, // 33: hoptrace.v1.SamplerStatus.tail_matches:type_name -> hoptrace.v1.MatchCounts
+	24, // 34: hoptrace.v1.SamplerStatus.enclosed_matches:type_name -> hoptrace.v1.MatchCounts
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_record_proto_init() }
@@ -3098,17 +3188,17 @@ func file_hoptrace_v1_record_proto_init() {
 	file_hoptrace_v1_record_proto_msgTypes[0].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[5].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[7].OneofWrappers = []any{}
-	file_hoptrace_v1_record_proto_msgTypes[12].OneofWrappers = []any{}
 	file_hoptrace_v1_record_proto_msgTypes[13].OneofWrappers = []any{}
-	file_hoptrace_v1_record_proto_msgTypes[16].OneofWrappers = []any{}
-	file_hoptrace_v1_record_proto_msgTypes[19].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[14].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[17].OneofWrappers = []any{}
+	file_hoptrace_v1_record_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hoptrace_v1_record_proto_rawDesc), len(file_hoptrace_v1_record_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

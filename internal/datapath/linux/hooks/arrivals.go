@@ -26,6 +26,7 @@ func (a assembler) recognizeEncapsulation(link, header bpf.Memory) {
 // encapsulation of its header, and the OrdinaryLifetime mark.CompactTTL, with which its TTL is read and not changed.
 func (a assembler) parseArrivingTunnel(p *parser, event bpf.Memory) (headerOffset, optionOffset bpf.Memory) {
 	p.parseOuterHeaders(a.getGlobals(), event)
+	a.If(event.Field("FragmentLength").IsNot(0), func() { a.Set(event.Field("IsOuterFragment"), bpf.Constant(1)) })
 	a.Block(func(configured bpf.Label) {
 		a.JumpIf(p.failure, event.Field("FragmentOffset").IsNot(0))
 		header, link := bpf.Declare[tunnelHeader](a.Builder), a.Save(bpf.Constant(0))

@@ -165,8 +165,10 @@ type Event struct {
 	// and RouteError is that route's error number, of either sign.
 	MTU        uint32
 	RouteError uint16
-	HasRoute   uint16
-	Kind       EventKind
+	HasRoute   uint8
+	// IsOuterFragment is 1 for a packet that Arrived as the first fragment of a tunnel packet.
+	IsOuterFragment uint8
+	Kind            EventKind
 	// Link is a pb.Link for a tunnel, and 0 otherwise.
 	Link uint8
 	// ConnectionState is 0 for a dropped packet without a connection, and its enum ip_conntrack_info plus 1 otherwise.
