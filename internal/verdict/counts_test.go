@@ -96,7 +96,7 @@ var countTests = []struct {
 		s.deliver(20)
 		s.finish(s.a, s.b, s.c)
 	}},
-	{"two packets", "no_loss delivered=40", 1, func(s *script) {
+	{"two packets", "inconclusive unsampled_loss b delivered=40", 1, func(s *script) {
 		s.deliver(20)
 		s.count(2, s.a)
 		s.deliver(20)

@@ -91,13 +91,18 @@ func TestNoLossNeedsCoverage(t *testing.T) {
 	}
 }
 
-func TestNextStepOfNoLossNamesMissingPackets(t *testing.T) {
+func TestTwoMissingPacketsWithholdNoLossFromFormat6On(t *testing.T) {
 	s := newCountedScript(20)
 	s.deliver(10)
 	loseAtB(s, 2)
 	s.deliver(30)
 	s.finish(s.a, s.b, s.c)
-	result := verdict.Decide(s.buildEvidence(t, s.reports))
+	evidence := s.buildEvidence(t, s.reports)
+	if result := verdict.Decide(evidence); result.GetReason() != pb.InconclusiveReason_unsampled_loss {
+		t.Errorf("outcome = %s with reason %s, expected unsampled_loss for 2 missing packets", result.GetOutcome(), result.GetReason())
+	}
+	evidence.FormatVersion = 5
+	result := verdict.Decide(evidence)
 	if step := explain.FormatNextStep(&pb.Trace{Verdict: result}); result.GetOutcome() != pb.Outcome_no_loss || !strings.HasPrefix(step, "Look first at b,") || strings.Contains(step, "guests") {
 		t.Errorf("outcome = %s with next_step %q, expected no_loss and a step that names b and not the guests", result.GetOutcome(), step)
 	}

@@ -17,6 +17,8 @@ func newGatewayNetwork(t *testing.T, seed uint64, packetRates [4]float64, startT
 	n, generator := newNetwork(t, true), rand.New(rand.NewPCG(seed, 0))
 	selector := testTuple.Selector()
 	selector.SourcePort, n.plan.Origins, n.plan.MarksPerSecond = 0, nil, 30
+	// The network's own flow enters at s0, which has no origin. Its deliveries would match the wildcard.
+	n.flowEnd = 1
 	n.switches[5].armingDelay = 10 * time.Millisecond
 	for index, rate := range packetRates {
 		gateway := n.switches[index+1]

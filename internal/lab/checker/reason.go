@@ -209,6 +209,12 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 		if strings.Contains(uncertainty.GetDetail(), "its marks are sparse") {
 			return c.hadSparseMarksOnAWildcard()
 		}
+		if strings.Contains(uncertainty.GetDetail(), "connections without a mark") {
+			return c.hadUnmarkedConnections(reply)
+		}
+		if strings.Contains(uncertainty.GetDetail(), "not counted at any port that delivered a mark") {
+			return c.hadUnmarkedConnections(reply) && c.mayHaveMissedDeliveries(reply)
+		}
 		return c.countMarks(reply) < c.limits.PacketCap || c.hadMarkingPause(reply) || c.hasOriginWithoutSampler(hop, reply) ||
 			c.hadUnaccountedPackets(uncertainty, reply) || c.hadExhaustedSampler(reply) ||
 			c.findDirection(reply).GetDiscoveryCount() > 0 && c.findDirection(reply).GetDeliveredCount() == 0

@@ -90,11 +90,18 @@ func TestWaitingWildcardFindsADeadBackendAmongMany(t *testing.T) {
 	}
 }
 
-func TestWaitingWildcardNeedsHopCounters(t *testing.T) {
+func TestWaitingWildcardNeedsHopOrDeliveryCounters(t *testing.T) {
 	const script = "settings seed=1 arm_ahead\n" + shortConnections + "\n stage switch_ids=a\n stage switch_ids=m\n stage switch_ids=b\n" + waitingTraceLine
-	result, _ := runScript(t, script+"tracer-fault kind=omit_capabilities id=old switches=m\n")
-	if cause := result.GetDirections()[0].GetCause(); result.GetReason() != pb.InconclusiveReason_sample_incomplete || cause.GetSwitchId() != "m" {
-		t.Errorf("verdict = %s, cause %v, expected sample_incomplete at m", result.GetOutcome(), cause)
+	result, _ := runScript(t, script+"tracer-fault kind=omit_capabilities id=old switches=b\n")
+	if cause := result.GetDirections()[0].GetCause(); result.GetReason() != pb.InconclusiveReason_sample_incomplete || cause.GetSwitchId() != "b" {
+		t.Errorf("verdict = %s, cause %v, expected sample_incomplete at b", result.GetOutcome(), cause)
+	}
+	const oldRouter = "tracer-fault kind=omit_capabilities id=old switches=m\n"
+	if result, _ := runScript(t, script+oldRouter); result.GetOutcome() != pb.Outcome_no_loss {
+		t.Errorf("verdict = %s, expected no_loss from the delivery counters beside a router without counters", result.GetOutcome())
+	}
+	if result, _ := runScript(t, script+oldRouter+"network-fault kind=drop id=loss switch_id=m probability=0.01\n"); result.GetOutcome() == pb.Outcome_no_loss {
+		t.Error("verdict = no_loss, expected another for a loss of 1% at a router without counters")
 	}
 }
 

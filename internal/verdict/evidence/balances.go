@@ -38,10 +38,13 @@ type imbalance struct {
 	// hasMerge is set if a hop changed the tuple and sent on more packets than it got, first at mergeHopIndex.
 	hasMerge      bool
 	mergeHopIndex uint32
+	// hopNoise is the largest noise of a run in a hop.
+	hopNoise int64
 }
 
 // addBalances compares each flow counter with the next, and those of the first hops with those of the last.
 func (s *summarizer) addBalances() {
+	s.measureHopNoise()
 	for number := 1; number < len(s.passages); number++ {
 		scope := pb.CountScope_hop_scope
 		if s.log.counters.get(uint16(number)).key.kind == pb.EventKind_leave {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -13,8 +14,12 @@ import (
 // The rate limit and other traces decide which packets get a mark, so the marks of a wildcard need not stand for its other
 // connections. This file compares all packets that the samplers matched with all that the last hops delivered.
 
-// Delivery counters include other flows if they exceed the samplers' count by one in maxSurplusDivisor.
-const maxSurplusDivisor = 10
+const (
+	// Delivery counters include other flows if they exceed the samplers' count by one in maxSurplusDivisor.
+	maxSurplusDivisor = 10
+	// The rate of a sampler stands for at most maxExtrapolationFactor times as long as it was open.
+	maxExtrapolationFactor = 2
+)
 
 // entryCounts is the packets that the samplers of one direction matched from start to end, on the collector's clock.
 type entryCounts struct {
@@ -22,6 +27,17 @@ type entryCounts struct {
 	packetCount, markCount float64
 	// markedConnectionCount of the packets followed a mark of their connection, so that flow counters cover them.
 	markedConnectionCount float64
+	// unmatchedCount estimates the further packets that entered while their own sampler was closed.
+	unmatchedCount float64
+}
+
+// samplerEntries is the packets of one sampler from its first mark on. earlierCount more had matched since openTime.
+type samplerEntries struct {
+	entryCounts
+	openTime     int64
+	earlierCount float64
+	// hasSiblings is set for a gateway or a backend.
+	isRestarted, hasLostPort, hasSiblings bool
 }
 
 // samplerKey identifies the sampler of an origin in one epoch.
@@ -42,20 +58,29 @@ func (s *summarizer) addDeliveryBalances() {
 	if len(s.evidence.GetOrigins()) == 0 || s.evidence.GetProbe() || !proof.HasWildcard(s.evidence.Origins[0].GetSelector()) {
 		return
 	}
-	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
-		if entry := s.countEntries(direction); entry.markCount > 0 {
-			s.addDeliveryBalance(direction, &entry)
+	if forward := s.countEntries(pb.Direction_forward, fact.DistantPast); forward.markCount > 0 {
+		s.addDeliveryBalance(pb.Direction_forward, &forward)
+		if reply := s.countEntries(pb.Direction_reply, s.findFirstMarkTime()); reply.markCount > 0 {
+			s.addDeliveryBalance(pb.Direction_reply, &reply)
 		}
 	}
 }
 
+// findFirstMarkTime returns when the trace marked its first packet, discovery packets included.
+func (s *summarizer) findFirstMarkTime() int64 {
+	firstTime := fact.DistantFuture
+	for packetID := range s.listPackets {
+		firstTime = min(firstTime, s.convertEntryTime(s.packets[packetID][0].epochIndex, s.packets[packetID][0].time))
+	}
+	return firstTime
+}
+
 func (s *summarizer) addDeliveryBalance(direction pb.Direction, entry *entryCounts) {
 	balance := &pb.DeliveryBalance{Direction: direction, EnteredCount: uint64(entry.packetCount)}
-	var deliveredCount float64
+	var delivered deliveryCount
 	coveredCount := entry.markedConnectionCount
 	for _, port := range s.listCountedPorts(direction, entry) {
-		count, isCounted := s.countDeliveries(&port, entry)
-		if deliveredCount += count; !isCounted {
+		if !s.addDeliveries(&delivered, &port, entry) {
 			balance.UncountedSwitchId = cmp.Or(balance.GetUncountedSwitchId(), s.log.epochs[port.epochIndex].facts.GetSwitchId())
 		}
 		if slices.ContainsFunc(port.readings, (*pb.CounterReading).GetIsFiltered) {
@@ -67,15 +92,19 @@ func (s *summarizer) addDeliveryBalance(direction pb.Direction, entry *entryCoun
 	if unmarkedCount < fact.MinCountedLoss {
 		return
 	}
-	deficit := math.Round(entry.packetCount - deliveredCount)
-	if -deficit > entry.packetCount/maxSurplusDivisor+fact.MinCountedLoss {
+	// The estimated parts vary as the counts of random arrivals do, and a short burst may lie at either end.
+	tolerance := minDeviationCount * max(minDeviationCount, math.Sqrt(delivered.estimatedCount+entry.unmatchedCount))
+	deficit := entry.packetCount + entry.unmatchedCount - delivered.packetCount
+	if -deficit > entry.packetCount/maxSurplusDivisor+tolerance {
 		// Packets of other flows, as behind a source NAT, take the places of lost ones. Hop counters do not mix them.
 		gaps := &s.wildcardGaps[direction]
 		if balance.HasOtherFlows = gaps.uncountedSwitchID != "" || isLargeShare(gaps.sharedLossCount, int64(entry.packetCount)); balance.GetHasOtherFlows() {
 			deficit = unmarkedCount
 		}
 	}
-	balance.UnverifiedCount = uint64(max(0, min(deficit, unmarkedCount)))
+	if deficit > tolerance || balance.GetHasOtherFlows() {
+		balance.UnverifiedCount = uint64(math.Round(min(deficit, unmarkedCount)))
+	}
 	s.evidence.DeliveryBalances = append(s.evidence.DeliveryBalances, balance)
 }
 
@@ -89,47 +118,64 @@ func (s *summarizer) convertEntryTime(epochIndex uint16, hopTime int64) int64 {
 }
 
 // countEntries sums the samplers of direction, from the first mark after the latest restart of a first hop. The result has no
-// marks if an origin has one connection, whose flow counters cover it.
-func (s *summarizer) countEntries(direction pb.Direction) entryCounts {
-	type part struct {
-		entryCounts
-		isRestarted bool
+// marks if an origin has one connection, whose flow counters cover it. The flow has had packets since activeTime.
+func (s *summarizer) countEntries(direction pb.Direction, activeTime int64) entryCounts {
+	samplers := s.listSamplerEntries(direction, activeTime)
+	total, restartTime, hasMigrated := entryCounts{start: fact.DistantFuture, end: fact.DistantPast}, fact.DistantPast, false
+	for _, sampler := range samplers {
+		if total.end = max(total.end, sampler.end); sampler.markCount > 0 {
+			total.start = min(total.start, sampler.start)
+		}
+		if hasMigrated = hasMigrated || sampler.hasLostPort; sampler.isRestarted {
+			restartTime = max(restartTime, sampler.start)
+		}
 	}
-	var parts []part
+	total.start = max(total.start, restartTime)
+	for _, sampler := range samplers {
+		share := measureShareAfter(sampler.start, sampler.end, total.start)
+		total.packetCount += share*sampler.packetCount + measureShareAfter(sampler.openTime, sampler.start, total.start)*sampler.earlierCount
+		total.markCount, total.markedConnectionCount = total.markCount+share*sampler.markCount, total.markedConnectionCount+share*sampler.markedConnectionCount
+		// Gateways and backends open and close one by one, and the delivery counters include their packets throughout.
+		if openDuration := sampler.end - sampler.openTime; sampler.hasSiblings && !hasMigrated && total.start <= total.end {
+			closedDuration := max(0, sampler.openTime-total.start) + total.end - max(total.start, sampler.end)
+			total.unmatchedCount += (sampler.earlierCount + sampler.packetCount) * min(maxExtrapolationFactor, float64(closedDuration)/float64(max(1, openDuration)))
+		}
+	}
+	return total
+}
+
+// measureShareAfter returns the part of the time from start to end that is not before minTime.
+func measureShareAfter(start, end, minTime int64) float64 {
+	if start >= minTime {
+		return 1
+	}
+	return float64(max(0, end-minTime)) / float64(max(1, end-start))
+}
+
+func (s *summarizer) listSamplerEntries(direction pb.Direction, activeTime int64) (entries []samplerEntries) {
 	marksBySampler := s.collectSamplerMarks(direction)
 	for epochIndex, epoch := range s.log.epochs {
 		for _, sampler := range epoch.Watermark().GetSamplers() {
 			if sampler.GetSamplerId() >= uint64(len(s.evidence.GetOrigins())) || sampler.GetMatchedCount() == 0 {
 				continue
 			}
-			origin := s.evidence.Origins[sampler.GetSamplerId()]
-			switch isCurrent := s.findHop(origin.GetSwitchId()).GetCurrentEpoch() == epoch.ID(); {
-			case origin.GetDirection() != direction || (!isCurrent && !fact.IsClosed(sampler.GetState())):
+			key := samplerKey{int(sampler.GetSamplerId()), epochIndex}
+			switch origin := s.evidence.Origins[key.originIndex]; {
+			case origin.GetDirection() != direction || (s.hasEnded(epoch) && !fact.IsClosed(sampler.GetState())):
 			case !proof.HasWildcard(origin.GetSelector()):
-				return entryCounts{}
+				return nil
 			default:
-				originIndex := int(sampler.GetSamplerId())
-				isRestarted := hasEarlierSampler(marksBySampler, samplerKey{originIndex, epochIndex})
-				parts = append(parts, part{s.countSamplerEntries(uint16(epochIndex), sampler, marksBySampler[samplerKey{originIndex, epochIndex}]), isRestarted})
+				entry := s.countSamplerEntries(epoch, sampler, marksBySampler[key], activeTime)
+				entry.isRestarted, entry.hasSiblings = hasEarlierSampler(marksBySampler, key), direction == pb.Direction_reply || origin.GetPort() == agent.ExternalPortName
+				entries = append(entries, entry)
 			}
 		}
 	}
-	total, restartTime := entryCounts{start: fact.DistantFuture, end: fact.DistantPast}, fact.DistantPast
-	for _, part := range parts {
-		if total.start, total.end = min(total.start, part.start), max(total.end, part.end); part.isRestarted {
-			restartTime = max(restartTime, part.start)
-		}
-	}
-	total.start = max(total.start, restartTime)
-	for _, part := range parts {
-		share := 1.0
-		if part.start < total.start {
-			share = float64(max(0, part.end-total.start)) / float64(max(1, part.end-part.start))
-		}
-		total.packetCount, total.markCount = total.packetCount+share*part.packetCount, total.markCount+share*part.markCount
-		total.markedConnectionCount += share * part.markedConnectionCount
-	}
-	return total
+	return entries
+}
+
+func (s *summarizer) hasEnded(epoch *Epoch) bool {
+	return s.findHop(epoch.facts.GetSwitchId()).GetCurrentEpoch() != epoch.ID()
 }
 
 // hasEarlierSampler reports whether the origin of key has made marks in an earlier epoch.
@@ -142,18 +188,25 @@ func hasEarlierSampler(marksBySampler map[samplerKey]*samplerMarks, key samplerK
 	return false
 }
 
-// countSamplerEntries returns the packets of sampler from the first of marks on. marks is nil if it has none.
-func (s *summarizer) countSamplerEntries(epochIndex uint16, sampler *pb.SamplerStatus, marks *samplerMarks) entryCounts {
-	startTime, endTime := sampler.GetOpenTime(), cmp.Or(sampler.GetCloseTime(), s.log.epochs[epochIndex].Watermark().GetTime())
-	// A sampler that follows deliveries counts the connections without a marked request separately.
-	entry := entryCounts{packetCount: float64(sampler.GetSampleMatches().GetMatchedCount() + sampler.GetTailMatches().GetMatchedCount() + sampler.GetUnattributedCount())}
-	if marks != nil {
+// countSamplerEntries returns the packets of sampler. marks is nil if its sample has none.
+func (s *summarizer) countSamplerEntries(epoch *Epoch, sampler *pb.SamplerStatus, marks *samplerMarks, activeTime int64) samplerEntries {
+	startTime, endTime := sampler.GetOpenTime(), cmp.Or(sampler.GetCloseTime(), epoch.Watermark().GetTime())
+	entry := samplerEntries{hasLostPort: sampler.GetState() == pb.SamplerState_sampler_port_removed}
+	if entry.packetCount = float64(sampler.GetMatchedCount()); marks != nil {
+		entry.packetCount = min(entry.packetCount, float64(sampler.GetSampleMatches().GetMatchedCount()+sampler.GetTailMatches().GetMatchedCount()))
 		startTime, entry.markCount, entry.markedConnectionCount = marks.firstTime, float64(marks.count), float64(marks.uncountedCount)
 		for _, ends := range marks.connections {
 			entry.markedConnectionCount += s.countFlowPackets(ends[0], ends[1], max(endTime, ends[1].time))
 		}
 	}
-	entry.start, entry.end = s.convertEntryTime(epochIndex, startTime), s.convertEntryTime(epochIndex, endTime)
+	entry.start, entry.end = s.convertEntryTime(epoch.index, startTime), s.convertEntryTime(epoch.index, endTime)
+	entry.openTime = min(entry.start, max(activeTime, s.convertEntryTime(epoch.index, sampler.GetOpenTime())))
+	totalCount := float64(sampler.GetMatchedCount() + sampler.GetUnattributedCount())
+	if sampler.GetUnattributedCount() > 0 {
+		// A sampler that follows deliveries has only a total for the connections without a marked request.
+		entry.packetCount = max(entry.packetCount, totalCount*measureShareAfter(entry.openTime, entry.end, entry.start))
+	}
+	entry.earlierCount = totalCount - entry.packetCount
 	return entry
 }
 

@@ -93,32 +93,48 @@ func (s *summarizer) computeDeliveryKey(leave leaveKey) deliveryKey {
 	return key
 }
 
+// deliveryCount is the packets that ports have accepted. estimatedCount of them lie between a reading and an end of the period.
+type deliveryCount struct{ packetCount, estimatedCount float64 }
+
 // interpolateCount returns the value of the counter of p at hopTime. After the last reading it goes on at its mean rate.
-func (p *countedPort) interpolateCount(hopTime int64) float64 {
-	earlier := &pb.CounterReading{ReadTime: p.readings[0].GetArmedSince()}
-	later := p.readings[len(p.readings)-1]
-	if index := slices.IndexFunc(p.readings, func(value *pb.CounterReading) bool { return value.GetReadTime() >= hopTime }); index > 0 {
-		earlier, later = p.readings[index-1], p.readings[index]
-	} else if index == 0 {
-		later = p.readings[0]
+func (p *countedPort) interpolateCount(hopTime int64) deliveryCount {
+	earlier, last := &pb.CounterReading{ReadTime: p.readings[0].GetArmedSince()}, p.readings[len(p.readings)-1]
+	meanRate := float64(last.GetPacketCount()) / float64(max(1, last.GetReadTime()-last.GetArmedSince()))
+	for _, later := range p.readings {
+		if later.GetReadTime() < hopTime {
+			earlier = later
+			continue
+		}
+		// The mean rate keeps a burst from being spread over the short time to the nearest reading.
+		rate := min(meanRate, float64(later.GetPacketCount()-earlier.GetPacketCount())/float64(max(1, later.GetReadTime()-earlier.GetReadTime())))
+		if distance := later.GetReadTime() - hopTime; distance < hopTime-earlier.GetReadTime() {
+			return deliveryCount{float64(later.GetPacketCount()) - rate*float64(distance), rate * float64(distance)}
+		}
+		meanRate = rate
+		break
 	}
-	rate := float64(later.GetPacketCount()-earlier.GetPacketCount()) / float64(max(1, later.GetReadTime()-earlier.GetReadTime()))
-	// Near a reading, the mean rate keeps a burst before that reading from being spread over the whole interval.
-	if last := p.readings[len(p.readings)-1]; later.GetReadTime()-hopTime < hopTime-earlier.GetReadTime() {
-		rate = min(rate, float64(last.GetPacketCount())/float64(max(1, last.GetReadTime()-last.GetArmedSince())))
-		return float64(later.GetPacketCount()) - rate*float64(later.GetReadTime()-hopTime)
-	}
-	return float64(earlier.GetPacketCount()) + rate*float64(hopTime-earlier.GetReadTime())
+	estimatedCount := meanRate * float64(hopTime-earlier.GetReadTime())
+	return deliveryCount{float64(earlier.GetPacketCount()) + estimatedCount, estimatedCount}
 }
 
-// countDeliveries returns how many of the packets of entry the port p has accepted. isCounted is false if it has marks that
-// neither its counter covers nor may stand for it.
-func (s *summarizer) countDeliveries(p *countedPort, entry *entryCounts) (packetCount float64, isCounted bool) {
+// countMarks returns the marks that p delivered from start to end.
+func (p *countedPort) countMarks(start, end int64) (count float64) {
+	for _, mark := range p.marks {
+		if start <= mark.time && mark.time <= end {
+			count++
+		}
+	}
+	return count
+}
+
+// addDeliveries adds the packets of entry that the port p has accepted to total. It returns false if p has marks that neither its
+// counter covers nor may stand for it.
+func (s *summarizer) addDeliveries(total *deliveryCount, p *countedPort, entry *entryCounts) (isCounted bool) {
 	// The first and the last mark relate the two clocks, and account for the delay of the path.
 	first, last := p.marks[0], p.marks[len(p.marks)-1]
 	startTime, endTime := first.time-(first.entryTime-entry.start), last.time+(entry.end-last.entryTime)
-	countedStart, countedEnd := endTime, endTime
-	hasEnded := s.findHop(s.log.epochs[p.epochIndex].facts.GetSwitchId()).GetCurrentEpoch() != s.log.epochs[p.epochIndex].ID()
+	countedStart, countedEnd, hasEnded := endTime, endTime, s.hasEnded(s.log.epochs[p.epochIndex])
+	var countedCount float64
 	if len(p.readings) > 0 {
 		armedTime, readTime := p.readings[0].GetArmedSince(), p.readings[len(p.readings)-1].GetReadTime()
 		if !hasEnded {
@@ -126,34 +142,24 @@ func (s *summarizer) countDeliveries(p *countedPort, entry *entryCounts) (packet
 		}
 		countedStart = min(max(startTime, armedTime), endTime)
 		countedEnd = max(countedStart, min(endTime, readTime))
-		packetCount = p.interpolateCount(countedEnd) - p.interpolateCount(countedStart)
+		startCount, endCount := p.interpolateCount(max(countedStart, armedTime)), p.interpolateCount(max(countedEnd, armedTime))
+		countedCount, total.estimatedCount = endCount.packetCount-startCount.packetCount, total.estimatedCount+startCount.estimatedCount+endCount.estimatedCount
 	}
-	countMarks := func(start, end int64) (count float64) {
-		for _, mark := range p.marks {
-			if start <= mark.time && mark.time <= end {
-				count++
-			}
-		}
-		return count
-	}
-	// The premises about restarts judge the time for which a restart has destroyed the counts.
-	armingEnd, packetsPerMark := min(countedStart, first.time+maxArmingDelay), entry.packetCount/entry.markCount
+	armingEnd, packetsPerMark := min(countedStart, first.time+maxArmingDelay), (entry.packetCount+entry.unmatchedCount)/entry.markCount
+	var estimatedCount float64
 	if hasEnded {
-		armingEnd = countedStart
+		// The premises about restarts judge the time whose counts a restart has destroyed.
+		armingEnd, estimatedCount = countedStart, packetsPerMark*p.countMarks(countedEnd+1, endTime)
 	}
-	isCounted = hasEnded || countMarks(armingEnd+1, countedStart)+countMarks(countedEnd+1, endTime) == 0
-	var earlyCount float64
-	if countedDuration := countedEnd - countedStart; countedDuration > max(0, armingEnd-first.time) {
-		rate := packetCount / float64(countedDuration)
-		earlyCount = max(rate*float64(max(0, armingEnd-first.time)), s.countEarlyDeliveries(p, armingEnd)) +
+	if countedDuration, armingDuration := countedEnd-countedStart, max(0, armingEnd-first.time); countedDuration > armingDuration {
+		rate := countedCount / float64(countedDuration)
+		estimatedCount += max(rate*float64(armingDuration), s.countEarlyDeliveries(p, armingEnd)) +
 			min(rate*float64(min(first.time, countedStart)-startTime), maxUnmarkedIntervalCount*packetsPerMark)
 	} else {
-		earlyCount = packetsPerMark * countMarks(startTime, armingEnd)
+		estimatedCount += packetsPerMark * p.countMarks(startTime, armingEnd)
 	}
-	if hasEnded {
-		earlyCount += packetsPerMark * countMarks(countedEnd+1, endTime)
-	}
-	return packetCount + earlyCount, isCounted
+	total.packetCount, total.estimatedCount = total.packetCount+countedCount+estimatedCount, total.estimatedCount+estimatedCount
+	return hasEnded || p.countMarks(armingEnd+1, countedStart)+p.countMarks(countedEnd+1, endTime) == 0
 }
 
 // countEarlyDeliveries returns the packets that the flow counters of p had counted by armedTime.

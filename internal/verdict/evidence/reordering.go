@@ -22,12 +22,8 @@ const (
 
 // A packet that a mark overtakes is missing when the mark arrives. This file bounds how much of a deficit may be such packets.
 
-const (
-	// A deficit that never falls over minOrderedAnchorCount anchors shows that packets keep their order. A packet that
-	// takes up to maxPromptDelay longer than others is taken to keep it too.
-	minOrderedAnchorCount = 30
-	maxPromptDelay        = int64(2 * time.Millisecond)
-)
+// A packet that takes up to maxPromptDelay longer than others is taken to keep its order.
+const maxPromptDelay = int64(2 * time.Millisecond)
 
 // countOvertaken returns how much of the deficit of run may be packets that overtook its first anchor, or that its last
 // anchor overtook. Only a delayed packet is overtaken, so the delays of the anchors bound that.
@@ -64,7 +60,7 @@ func (s *summarizer) measureExposures(run *anchoredRun, anchors []passage) (firs
 		minDelay, maxDelay = min(minDelay, delay), max(maxDelay, delay)
 	}
 	isFirstLate = s.measureDelay(anchors[0])-minDelay > maxOrderedDelay
-	if len(anchors) < minOrderedAnchorCount || run.showsReordering() {
+	if len(anchors) < fact.MinOrderedMarkCount || run.showsReordering() {
 		// So few anchors may all have been delayed, and other packets by more.
 		minDelay, maxDelay = 0, 2*maxDelay
 	}
@@ -201,29 +197,61 @@ func (s *summarizer) mayHoldPackets(run *anchoredRun, scope pb.CountScope, maxDr
 // excuseOvertakers accounts for the packets that were in a hop together with the first anchor of run, or that overtook it on a link.
 // One that overtook it is missing from then on, so they make as much of the deficit up to the next anchor uncertain. It returns that
 // count. Without a next anchor it changes end instead.
+//
+// If the hops reorder other connections, each of a few anchors may have been overtaken, and the deficit then shows only later.
 func (s *summarizer) excuseOvertakers(run *anchoredRun, scope pb.CountScope, end *tail) int64 {
-	first, deficit := run.passages[0], max(end.missingCount, end.overdueCount, end.maskedCount)
-	if run.anchorCount > 1 {
-		deficit = computeDeficit(first, findFirstAnchor(slices.All(run.passages[1:])))
-	}
-	if deficit <= 0 {
-		return 0
-	}
-	overtakerCount := s.countReorderedOnLinks(first, afterAnchor, scope)
+	first, concurrentCount := run.passages[0], int64(0)
 	firstRank, lastRank := s.log.traits[first.from.eventIndex].rank, s.log.traits[first.to.eventIndex].rank
 	for _, held := range s.packets[first.packetID] {
 		if rank := s.log.traits[held.eventIndex].rank; firstRank <= rank && rank <= lastRank {
-			overtakerCount += int64(s.log.events[held.loggedEventIndex].GetConcurrentCount())
+			concurrentCount += int64(s.log.events[held.loggedEventIndex].GetConcurrentCount())
 		}
 	}
+	deficit := end.getDeficit()
 	if run.anchorCount > 1 {
-		return min(overtakerCount, deficit)
+		deficit = computeDeficit(first, findFirstAnchor(slices.All(run.passages[1:])))
 	}
-	end.uncertainCount += min(overtakerCount, deficit)
-	for _, count := range []*int64{&end.missingCount, &end.overdueCount, &end.maskedCount} {
-		*count = max(0, *count-overtakerCount)
+	var excusedCount int64
+	if deficit > 0 {
+		excusedCount = min(deficit, concurrentCount+s.countReorderedOnLinks(first, afterAnchor, scope))
 	}
-	return 0
+	if run.anchorCount == 1 {
+		end.excuse(excusedCount)
+		return 0
+	}
+	if run.anchorCount < minAnchorCount {
+		laterCount := max(0, min(concurrentCount-excusedCount, s.imbalances[s.getDirection(first.packetID)].hopNoise))
+		anchoredCount := max(0, min(laterCount, run.deficit-excusedCount))
+		end.excuse(laterCount - anchoredCount)
+		excusedCount += anchoredCount
+	}
+	return excusedCount
+}
+
+func (t *tail) getDeficit() int64 { return max(t.missingCount, t.overdueCount, t.maskedCount) }
+
+// excuse makes up to packetCount of the deficit of t uncertain.
+func (t *tail) excuse(packetCount int64) {
+	t.uncertainCount += min(packetCount, t.getDeficit())
+	for _, count := range []*int64{&t.missingCount, &t.overdueCount, &t.maskedCount} {
+		*count = max(0, *count-packetCount)
+	}
+}
+
+// measureHopNoise sets the hopNoise of each direction, if a hop has reported concurrent packets.
+func (s *summarizer) measureHopNoise() {
+	if !slices.ContainsFunc(s.log.events, func(event *pb.Event) bool { return event.GetConcurrentCount() > 0 }) {
+		return
+	}
+	for number := 1; number < len(s.passages); number++ {
+		if s.log.counters.get(uint16(number)).key.kind != pb.EventKind_arrive {
+			continue
+		}
+		for _, run := range splitRuns(s.passages[number]) {
+			sums := &s.imbalances[s.getDirection(run.passages[0].packetID)]
+			sums.hopNoise = max(sums.hopNoise, run.noise)
+		}
+	}
 }
 
 // excuseOvertaken returns how much of the deficit of run since its previous anchor is packets that the last one overtook on a link.

@@ -41,8 +41,9 @@ func (s *summarizer) countForwardMatches() (matchedCount int64) {
 	return matchedCount
 }
 
-// addWildcardCoverages stores the gaps, and gives the prover the counts that steer the marking.
+// addWildcardCoverages stores the delivery balances and the gaps, and gives the prover the counts that steer the marking.
 func (s *summarizer) addWildcardCoverages() {
+	s.addDeliveryBalances()
 	for _, direction := range []pb.Direction{pb.Direction_forward, pb.Direction_reply} {
 		gaps := &s.wildcardGaps[direction]
 		s.prover.SharedLossCounts[direction], s.prover.BypassCounts[direction] = uint64(gaps.sharedLossCount), uint64(gaps.bypassCount)

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -17,6 +18,28 @@ func hasFlowCounts(result *pb.DirectionResult) bool {
 // when a connection loses every packet. Their figure would contradict the verdict.
 func omitsLoss(counts *pb.FlowCounts, lostCount uint32) bool {
 	return counts.GetCoverage() == pb.CountCoverage_counts_partial && counts.GetMissingCount() < uint64(lostCount)
+}
+
+// isBlind reports whether counts are partial and miss nothing. A loss may be in the rest, so they state no zero.
+func (w wording) isBlind(counts *pb.FlowCounts) bool {
+	return counts.GetCoverage() == pb.CountCoverage_counts_partial && counts.GetMissingCount()+counts.GetLostOrLateCount() == 0 &&
+		(w.trace.GetVerdict() == nil || fact.DeliveryBalances.AppliesTo(w.trace.GetVerdict().GetFormatVersion()))
+}
+
+// formatSectionCounts is formatFlowCounts by the rules of the verdict's format.
+func (w wording) formatSectionCounts(counts *pb.FlowCounts, lostCount uint32) string {
+	if w.isBlind(counts) && lostCount == 0 {
+		return fmt.Sprintf("%d (partial)", counts.GetEnteredCount())
+	}
+	return formatFlowCounts(counts, lostCount)
+}
+
+// summarizePathCounts is summarizeFlowCounts by the rules of the verdict's format.
+func (w wording) summarizePathCounts(result *pb.DirectionResult) string {
+	if counts := result.GetFlowCounts(); w.isBlind(counts) {
+		return "flow counts are partial and cover " + FormatCount(counts.GetEnteredCount(), "packet")
+	}
+	return summarizeFlowCounts(result)
 }
 
 // formatFlowCounts returns the counts of a hop or a link, which lost lostCount marked packets, as "5000, 3 missing".

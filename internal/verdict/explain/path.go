@@ -119,12 +119,12 @@ func (w wording) describePath(result *pb.DirectionResult, isProbe bool) Path {
 		HasFlowCounts: hasFlowCounts(result) && !isProbe, Timeline: w.describeTimeline(result),
 	}
 	if path.HasFlowCounts && !omitsLoss(result.GetFlowCounts(), result.GetLostCount()) {
-		path.Counts = joinClauses(path.Counts, summarizeFlowCounts(result))
+		path.Counts = joinClauses(path.Counts, w.summarizePathCounts(result))
 	}
 	nodes, outliers := result.GetNodes(), listOutlierDelays(result)
 	hops := make([]Hop, len(nodes))
 	for index, node := range nodes {
-		hops[index] = describeHop(node, index, isProbe)
+		hops[index] = w.describeHop(node, index, isProbe)
 		hops[index].Remarks = append(hops[index].Remarks, listAnomalies(outliers, newHopDelay(node), node.GetFlowCounts(), node.GetLostCount())...)
 	}
 	arrivalLinks := make([][]pb.Link, len(nodes))
@@ -132,7 +132,7 @@ func (w wording) describePath(result *pb.DirectionResult, isProbe bool) Path {
 		if from, to := int(edge.GetFromNodeIndex()), int(edge.GetToNodeIndex()); from < len(nodes) && to < len(nodes) {
 			transit := newLinkDelay(edge, nodes[from], nodes[to])
 			hops[from].Links = append(hops[from].Links, Link{
-				Edge: edge, Text: describeEdge(transit, path.HasFlowCounts), Remarks: listAnomalies(outliers, transit, edge.GetFlowCounts(), edge.GetLostCount()),
+				Edge: edge, Text: w.describeEdge(transit, path.HasFlowCounts), Remarks: listAnomalies(outliers, transit, edge.GetFlowCounts(), edge.GetLostCount()),
 			})
 			arrivalLinks[to] = append(arrivalLinks[to], edge.GetLink())
 		}
@@ -186,10 +186,10 @@ func describeCounts(result *pb.DirectionResult) string {
 	return text
 }
 
-func describeHop(node *pb.PathNode, nodeIndex int, isProbe bool) Hop {
+func (w wording) describeHop(node *pb.PathNode, nodeIndex int, isProbe bool) Hop {
 	hop := Hop{
 		Node: node, NodeIndex: nodeIndex, SwitchID: Sanitize(node.GetSwitchId()),
-		Residence: newHopDelay(node).formatTimes(), FlowCounts: formatFlowCounts(node.GetFlowCounts(), node.GetLostCount()),
+		Residence: newHopDelay(node).formatTimes(), FlowCounts: w.formatSectionCounts(node.GetFlowCounts(), node.GetLostCount()),
 	}
 	addLabelled := func(tone Tone, text, label string) {
 		hop.Remarks = append(hop.Remarks, Remark{tone, Sanitize(text), Sanitize(label)})
@@ -267,14 +267,14 @@ func splitEndpoints(selector flow.Selector) (source, destination string) {
 	return fields[1], fields[3]
 }
 
-func describeEdge(transit delay, includesFlowCounts bool) string {
+func (w wording) describeEdge(transit delay, includesFlowCounts bool) string {
 	edge := transit.edge
 	text := fmt.Sprintf("%s to %s: %d sent", GetLinkName(edge.GetLink()), Sanitize(transit.switchID), edge.GetSentCount())
 	if edge.GetArrivedCount() != edge.GetSentCount() {
 		text += fmt.Sprintf(", %d seen there", edge.GetArrivedCount())
 	}
 	if includesFlowCounts {
-		text += "; flow " + formatFlowCounts(edge.GetFlowCounts(), edge.GetLostCount())
+		text += "; flow " + w.formatSectionCounts(edge.GetFlowCounts(), edge.GetLostCount())
 	}
 	return joinClauses(text, prefixIfSet("took ", transit.formatTimes()))
 }

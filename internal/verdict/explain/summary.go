@@ -114,7 +114,7 @@ func (w wording) summarizeDirection(direction directionGroups) string {
 	case hasUnmarkableReplies(result):
 		return Sanitize("replies could not be marked at " + result.GetCause().GetSwitchId() + formatDetail(result.GetCause()))
 	}
-	counts := summarizeFlowCounts(result)
+	counts := w.summarizePathCounts(result)
 	if w.trace.GetVerdict().GetProbe() {
 		counts = ""
 	}

@@ -11,6 +11,8 @@ import (
 const (
 	// MinCountedLoss packets are more than can change places with the first and the last mark unnoticed.
 	MinCountedLoss = 3
+	// A deficit that never falls over MinOrderedMarkCount marks shows that packets keep their order.
+	MinOrderedMarkCount = 30
 	// Evidence of format 3 shows loss only if one packet in countedLossDivisor is missing.
 	countedLossDivisor = 2000
 	// maxOverdueWait covers a late reading of the sender and the late-arrival margin.
@@ -34,6 +36,8 @@ type countSums struct {
 	isPartial, isComplete                                                            bool
 	// isInterrupted is set if an end of a path has restarted, so that only the hops and links count the packets after the last mark.
 	isInterrupted bool
+	// showsReordering is set if packets between the first and the last mark of a path are uncertain.
+	showsReordering bool
 	// These are those of the hops and links.
 	unaccountedCount, localOverdueCount uint64
 	// awaited is a path with overdue packets. The others are the hops or links with the most of one count.
@@ -54,6 +58,7 @@ func (s *Set) sumCounts(direction pb.Direction) (sums countSums) {
 			sums.recentCount, sums.uncertainCount = sums.recentCount+balance.GetRecentCount(), sums.uncertainCount+balance.GetUncertainCount()
 			sums.tailCount, sums.isPartial = sums.tailCount+balance.GetUnaccountedCount(), sums.isPartial || balance.GetIsPartial()
 			sums.isInterrupted = sums.isInterrupted || s.Epochs[balance.GetFromEpochIndex()].HasEnded() || s.Epochs[balance.GetToEpochIndex()].HasEnded()
+			sums.showsReordering = sums.showsReordering || balance.GetAnchoredUncertainCount() > 0
 			if sums.isComplete = !sums.isPartial; overdueCount > 0 {
 				sums.overdueCount, sums.awaited = sums.overdueCount+overdueCount, balance
 			}
@@ -87,12 +92,15 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 		unaccountedCount = sums.unaccountedCount
 	}
 	lostCount := max(sums.missingCount-min(sums.missingCount, sums.recentCount), min(missingCount, locatedCount))
+	// One or two packets are no artifact of complete counts if they stay missing, or if many marks show no reordering.
+	hasFewMissing := s.Applies(SingleCountedLoss) && sums.isComplete && sums.missingCount > 0 && !isLoss(missingCount+sums.overdueCount) &&
+		(lostCount > 0 || (!sums.showsReordering && s.countMarks(direction) >= MinOrderedMarkCount))
 	switch {
-	case isLoss(lostCount) && missingCount >= sums.overdueCount:
+	case (isLoss(lostCount) && missingCount >= sums.overdueCount) || (hasFewMissing && lostCount > 0):
 		return Result{State: Fails, SwitchID: cause.SwitchID, Cause: cause}
 	case sums.overdueCount > 0 && isLoss(missingCount+sums.overdueCount):
 		return s.awaitReading(sums.awaited)
-	case isLoss(missingCount):
+	case isLoss(missingCount) || hasFewMissing:
 		return failUnaccounted(nil, "%d of its flow's packets were lost or late when it ended%s", missingCount, s.describePosition(sums.mostMissing))
 	case isLoss(missingCount+unaccountedCount) && sums.mostUnaccounted.GetScope() == pb.CountScope_link_scope:
 		return failUnaccounted(nil, "%d of its flow's packets were lost or late, or went to a standby%s",
@@ -111,6 +119,17 @@ func (s *Set) CheckNoCountedLoss(direction pb.Direction) Result {
 		return failUnaccounted(nil, "%d of its flow's packets were lost or late when it ended%s", sums.mostMissing.GetMissingCount(), s.describePosition(sums.mostMissing))
 	}
 	return Result{}
+}
+
+func (s *Set) countMarks(direction pb.Direction) (markCount uint32) {
+	for _, period := range s.Evidence.GetMarkPeriods() {
+		for _, packetIDs := range period.GetPacketIds() {
+			if period.GetDirection() == direction {
+				markCount += packetIDs.GetCount()
+			}
+		}
+	}
+	return markCount
 }
 
 func (s *Set) awaitReading(balance *pb.CountBalance) Result {

@@ -2,6 +2,7 @@ package proof
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -15,7 +16,10 @@ const UncountedDeliveriesDetail = "it did not count the deliveries of the connec
 // SharedDeliveriesDetail is the detail of the cause of a wildcard whose delivery counters match more than its own packets.
 const SharedDeliveriesDetail = "the counts of its deliveries include other packets, so they do not cover the connections without a mark"
 
-const undeliveredSuffix = " were not counted at any port that delivered a mark: they were lost, or went elsewhere"
+// no_loss states the loss that its marks would miss with statedMissProbability.
+const statedMissProbability = 0.05
+
+const undeliveredSuffix = " were not counted at any port that delivered a mark, and may be lost"
 
 // IsUndeliveredDetail reports whether detail is that of a wildcard with fewer deliveries than matches.
 func IsUndeliveredDetail(detail string) bool { return strings.HasSuffix(detail, undeliveredSuffix) }
@@ -24,7 +28,7 @@ func IsUndeliveredDetail(detail string) bool { return strings.HasSuffix(detail, 
 var deliveriesBalanced = premise[directionQuestion]{"DeliveriesBalanced", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
 	balance := q.findDeliveryBalance(q.sample.Direction)
 	switch {
-	case balance == nil || isCovered(float64(balance.GetUnverifiedCount()), float64(balance.GetEnteredCount()), q.sample.CountPackets(pb.Fate_delivered)):
+	case balance == nil || isWithinStatedLimit(balance, q.sample.CountPackets(pb.Fate_delivered)):
 		return fact.Result{}
 	case balance.GetUncountedSwitchId() != "":
 		return q.failUncounted(balance.GetUncountedSwitchId(), UncountedDeliveriesDetail)
@@ -34,6 +38,12 @@ var deliveriesBalanced = premise[directionQuestion]{"DeliveriesBalanced", pb.Inc
 	return failUnlocated(fmt.Sprintf("about %d of the flow's %d packets%s", balance.GetUnverifiedCount(), balance.GetEnteredCount(), undeliveredSuffix))
 }}
 
+// isWithinStatedLimit reports whether no_loss on markCount packets is true even if all unverified packets of balance were lost.
+func isWithinStatedLimit(balance *pb.DeliveryBalance, markCount int) bool {
+	share := float64(balance.GetUnverifiedCount()) / float64(max(1, balance.GetEnteredCount()))
+	return balance.GetUnverifiedCount() < fact.MinCountedLoss || (share <= maxUncoveredShare && math.Pow(1-share, float64(markCount)) >= statedMissProbability)
+}
+
 // findDeliveryBalance returns nil if the flow counters of the marked connections cover direction.
 func (a *Analysis) findDeliveryBalance(direction pb.Direction) *pb.DeliveryBalance {
 	balances := a.Evidence.GetDeliveryBalances()
@@ -41,6 +51,12 @@ func (a *Analysis) findDeliveryBalance(direction pb.Direction) *pb.DeliveryBalan
 		return balances[index]
 	}
 	return nil
+}
+
+// areDeliveriesComplete reports whether delivery counters account for every packet of the sample's direction.
+func (q *directionQuestion) areDeliveriesComplete() bool {
+	balance := q.findDeliveryBalance(q.sample.Direction)
+	return balance != nil && balance.GetUnverifiedCount() < fact.MinCountedLoss && balance.GetUncountedSwitchId() == "" && !balance.GetHasOtherFlows()
 }
 
 func failUnlocated(detail string) fact.Result {

@@ -31,7 +31,7 @@ var connectionsCounted = premise[directionQuestion]{"ConnectionsCounted", pb.Inc
 		case !q.Applies(fact.WildcardCounts) || !ReliesOnCounts(q.Evidence) || coverage.GetDirection() != q.sample.Direction:
 		case coverage.GetSharedLossSwitchId() != "":
 			return q.failUncounted(coverage.GetSharedLossSwitchId(), SharedLossDetail)
-		case !q.areRequestsCounted():
+		case !q.areRequestsCounted() && !q.areDeliveriesComplete():
 			return q.failUncounted(coverage.GetUncountedSwitchId(), UncountedConnectionsDetail)
 		}
 	}
