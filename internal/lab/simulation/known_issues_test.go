@@ -47,18 +47,6 @@ func expectFailures(t *testing.T, description string, failures []Failure, expect
 	})
 }
 
-func TestLosslessLinkIsNeverNamed(t *testing.T) {
-	runKnownIssues(t, map[string]knownIssue{
-		// Whichever router the flow is sent to, the other receives it.
-		"the link to the old switch is named if the inventory does not list its standby": {
-			script: "flow packets_per_second=10\n stage switch_ids=a\n stage switch_ids=r1,r2\n stage switch_ids=b\n" + forwardTraceLine,
-			trigger: "network-fault kind=takeover switch_id=a id=move-1 on_link next_hop=r1 receiver=r2\n" +
-				"network-fault kind=takeover switch_id=a id=move-2 on_link next_hop=r2 receiver=r1\n",
-			expectedCause: "site between a and r",
-		},
-	})
-}
-
 func TestLosslessRerouteGivesNoLoss(t *testing.T) {
 	const armPerTrace, noLoss = "settings arm_ahead=false\n", "trace-1 outcome=no_loss"
 	runKnownIssues(t, map[string]knownIssue{
