@@ -2080,6 +2080,10 @@ components:
           type: boolean
           title: are_collectors_unknown
           description: The store has not accepted the controller's latest heartbeat, as when it is over its quota. collectors may be out of date.
+        history_id:
+          type: string
+          title: history_id
+          description: Opaque. It changes with each restore and each vouch, which can undo acknowledged writes.
       title: GetStatusResponse
       additionalProperties: false
     hoptrace.v1.GetTraceRequest:

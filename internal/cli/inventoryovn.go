@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"os"
 	"slices"
@@ -53,7 +54,7 @@ func newImportOVNCommand() *cobra.Command {
 		aliases := networkAliases{}
 		for hasImported := false; ; {
 			var stored *pb.InventoryEntries
-			err := ovn.FollowInventory(s.ctx, southbound, northbound, *agentPort, func(entries *pb.InventoryEntries, databaseName string) error {
+			handleEntries := func(entries *pb.InventoryEntries, databaseName string) error {
 				options.source = cmp.Or(options.source, databaseName) // The name stays if the database is rebuilt meanwhile.
 				inventory.SetDefaultSource(entries, options.source)
 				reportedNotices = s.printNewNotices(reportedNotices, removeInvalidEntries(entries))
@@ -65,7 +66,16 @@ func newImportOVNCommand() *cobra.Command {
 				}
 				contexttime.Sleep(s.ctx, ovnUpdateInterval)
 				return nil
-			})
+			}
+			follow := func(ctx context.Context) error {
+				return ovn.FollowInventory(ctx, southbound, northbound, *agentPort, handleEntries)
+			}
+			var err error
+			if *follows {
+				err = s.runUntilHistoryChanges(follow)
+			} else {
+				err = follow(s.ctx)
+			}
 			if !hasImported {
 				return err
 			}

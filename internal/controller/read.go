@@ -160,6 +160,9 @@ func (c *Controller) GetStatus(ctx context.Context, _ *connect.Request[pb.GetSta
 		Archive: c.archive.GetStatus(), CallerName: caller.Name, CallerRole: caller.Role.String(),
 		AreCollectorsUnknown: c.commits.GetHeartbeatError() != nil,
 	}
+	if status.HistoryId, err = c.archive.ReadHistoryID(storeContext); err != nil {
+		return nil, c.convertError(ctx, err)
+	}
 	if c.config.ListControllers != nil {
 		status.Controllers = c.config.ListControllers(storeContext)
 	}

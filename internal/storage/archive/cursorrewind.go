@@ -1,6 +1,19 @@
 package archive
 
-import "context"
+import (
+	"context"
+	"fmt"
+)
+
+// ReadHistoryID returns a text that changes whenever earlier cursors become foreign. It is empty until the manifest is loaded.
+func (a *Archive) ReadHistoryID(ctx context.Context) (string, error) {
+	current, _ := a.view.get()
+	if current == nil || current.head == nil {
+		return "", nil
+	}
+	vouchCount, err := a.store.ReadVouchCount(ctx)
+	return fmt.Sprintf("%016x-%d", current.head.GetArchiveId(), vouchCount), err
+}
 
 // RewindCursor returns a valid cursor that repeats each verdict which the reader of foreign may lack. foreign must have been read
 // from the store, so that a rollback has affected it like the verdicts, and is nil if it is damaged. followsGap is set if an unknown

@@ -2323,8 +2323,10 @@ type GetStatusResponse struct {
 	OverdueTraceCount uint64 `protobuf:"varint,13,opt,name=overdue_trace_count,json=overdueTraceCount,proto3" json:"overdue_trace_count,omitempty"`
 	// The store has not accepted the controller's latest heartbeat, as when it is over its quota. collectors may be out of date.
 	AreCollectorsUnknown bool `protobuf:"varint,20,opt,name=are_collectors_unknown,json=areCollectorsUnknown,proto3" json:"are_collectors_unknown,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Opaque. It changes with each restore and each vouch, which can undo acknowledged writes.
+	HistoryId     string `protobuf:"bytes,21,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2453,6 +2455,13 @@ func (x *GetStatusResponse) GetAreCollectorsUnknown() bool {
 		return x.AreCollectorsUnknown
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetHistoryId() string {
+	if x != nil {
+		return x.HistoryId
+	}
+	return ""
 }
 
 // ArchiveStatus describes the storage of finished traces.
@@ -2999,7 +3008,7 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\tswitch_id\x18\x03 \x01(\tR\bswitchId\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04rack\x18\x05 \x01(\tR\x04rack\"\x12\n" +
-	"\x10GetStatusRequest\"\xa1\x05\n" +
+	"\x10GetStatusRequest\"\xc0\x05\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12?\n" +
 	"\vcontrollers\x18\x02 \x03(\v2\x1d.hoptrace.v1.ControllerStatusR\vcontrollers\x12<\n" +
@@ -3019,7 +3028,9 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\aarchive\x18\v \x01(\v2\x1a.hoptrace.v1.ArchiveStatusR\aarchive\x12Q\n" +
 	"\x14unreachable_switches\x18\f \x03(\v2\x1e.hoptrace.v1.UnreachableSwitchR\x13unreachableSwitches\x12.\n" +
 	"\x13overdue_trace_count\x18\r \x01(\x04R\x11overdueTraceCount\x124\n" +
-	"\x16are_collectors_unknown\x18\x14 \x01(\bR\x14areCollectorsUnknown\"\xce\x03\n" +
+	"\x16are_collectors_unknown\x18\x14 \x01(\bR\x14areCollectorsUnknown\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x15 \x01(\tR\thistoryId\"\xce\x03\n" +
 	"\rArchiveStatus\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12\x1f\n" +
 	"\vtrace_count\x18\x02 \x01(\x04R\n" +

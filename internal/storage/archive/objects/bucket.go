@@ -158,6 +158,7 @@ func (b *Bucket) removeCurrent(ctx context.Context, isGarbage func(name string) 
 	if err != nil {
 		return err
 	}
+	var removedName string
 	for _, file := range files {
 		if !isGarbage(file.Name) {
 			continue
@@ -165,6 +166,10 @@ func (b *Bucket) removeCurrent(ctx context.Context, isGarbage func(name string) 
 		if err := b.client.RemoveObject(ctx, b.name, b.prefix+file.Name, minio.RemoveObjectOptions{}); err != nil {
 			return fmt.Errorf("%w: remove %s from %s: %w", ErrUnavailable, file.Name, b.location, err)
 		}
+		removedName = file.Name
+	}
+	if removedName != "" {
+		b.probeVersioning(ctx, removedName)
 	}
 	return nil
 }

@@ -10,12 +10,20 @@ import (
 )
 
 // In a versioned bucket, a delete without a version ID only hides the object behind a marker. The data stays until each
-// version is deleted. An unversioned bucket gets none of the requests of this file, so it needs no further permission.
+// version is deleted. An unversioned bucket gets only the request of probeVersioning, so it needs no further permission.
 
 // recordVersionID takes the version ID of a response. Only a bucket that has, or has had, versioning sends one.
 func (b *Bucket) recordVersionID(versionID string) {
 	if versionID != "" {
 		b.isVersioned.Store(true)
+	}
+}
+
+// probeVersioning learns from the file with name, or from its delete marker, whether the bucket has versions.
+func (b *Bucket) probeVersioning(ctx context.Context, name string) {
+	if !b.isVersioned.Load() {
+		info, _ := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{}) // A delete marker gives an error, and its version ID.
+		b.recordVersionID(info.VersionID)
 	}
 }
 
