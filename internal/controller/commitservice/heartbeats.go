@@ -91,6 +91,9 @@ func (s *Service) handleHeartbeat(heartbeat *pb.ControllerHeartbeat, isFromListi
 	}
 	if s.updateCollectorsLocked(); heartbeat.GetRunId() == s.runID {
 		s.availability.AddOwnHeartbeat(s.now(), len(s.collectors) > 0)
+		if s.unservedCount++; len(s.collectors) > 0 {
+			s.unservedCount = 0
+		}
 	} else {
 		s.availability.AddPeerHeartbeat(heartbeat)
 	}

@@ -76,6 +76,8 @@ type Service struct {
 	isClockSettled  bool
 	collectors      []*pb.CollectorStatus
 	heartbeatError  error
+	// unservedCount is the number of own heartbeats in a row at which no collector was live.
+	unservedCount int
 	// liveNames are the names of collectors. table ranks ownerNames, those of them that own traces.
 	liveNames, ownerNames []string
 	table                 *ownership.Table
@@ -115,7 +117,10 @@ func (s *Service) Run(ctx context.Context) error {
 	var heartbeats sync.WaitGroup
 	err := s.config.Running.Run(ctx, store.ActiveWatch{
 		HandleTrace: s.handleTrace, HandleHeartbeat: s.handleHeartbeat, Advance: s.advanceRevision, ProgressRequests: s.progressRequests,
-		HandleListing: sync.OnceFunc(func() { heartbeats.Go(s.sendHeartbeats) }),
+		HandleListing: sync.OnceFunc(func() {
+			heartbeats.Go(s.sendHeartbeats)
+			heartbeats.Go(s.endUnservedTraces)
+		}),
 	})
 	s.mutex.Lock()
 	s.cancel() // Under the mutex, so that no session joins sessionGroup later.
