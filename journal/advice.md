@@ -36,4 +36,4 @@ No proof rule changed, so no verdict becomes inconclusive. A site is split in tw
 
 ## Not done
 
-Checksums are not observed: `no_loss` says so, and gives the command that shows them in the guest. Calico's default deny tests a mark, and is named as an explicit rule.
+Checksums are not observed: `no_loss` says so, and gives the command that shows them in the guest. Calico's default deny tests a mark, so it is [recognized by its comment](bugs/calico-default-deny-called-explicit-rule.md).

@@ -48,6 +48,8 @@ func (d *datapath) refreshLimitations(refreshError error) {
 				"No tunnel packet reaches the host by it, and no link to it is named.", "Set the interface up, or remove it from --underlay-interface.")
 		}
 	}
+	addIfSet(pb.LimitationTopic_topic_encapsulation, describeMulticastGroups(), "A packet whose destination the forwarding database lacks leaves without a mark.",
+		"Give the forwarding database an entry for each destination, or flood to the peers' own addresses.")
 	if d.nftables == nil {
 		addIfSet(pb.LimitationTopic_topic_firewall, "the agent does not read nftables", "A drop by the host's firewall has no rule.",
 			"Install nft, load the modules nf_tables and nft_meta_bridge, and restart the agent without --nftables=false.")

@@ -42,6 +42,12 @@ func TestRuleHasTheNameOfItsOwnersTool(t *testing.T) {
 			iptables-nft -A port -p tcp --dport 22 -j RETURN; iptables-nft -A port -j fallback; iptables-nft -A FORWARD -d 10.0.0.0/8 -j port`,
 			`iptables rule 1 of chain fallback in table filter, with the comment "unmatched"`, "-A fallback -j DROP", "chain ip filter port",
 		},
+		"the end of a tier of Calico": {
+			`iptables-nft -A FORWARD -m comment --comment cali:a -m comment --comment "Drop if no policies passed packet" -m mark --mark 0x0/0x20000 -j DROP
+			iptables-nft -A FORWARD -j ACCEPT`,
+			`iptables rule 1 of chain FORWARD in table filter, with the comment "cali:a"`,
+			`-A FORWARD -m comment --comment "Drop if no policies passed packet" -m mark --mark 0x0/0x20000 -j DROP`, "the endpoint's Calico policies",
+		},
 		"nftables": {
 			baseChain + `add rule ip t c tcp dport 22 accept; add rule ip t c udp dport 7001 drop comment "no games"'`,
 			`the nftables rule with handle 5 in chain ip t c, with the comment "no games"`, "udp dport 7001 drop", "",

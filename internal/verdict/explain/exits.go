@@ -78,11 +78,12 @@ func (w wording) suggestForOtherExit(result *pb.DirectionResult, cause *pb.Uncer
 			"Check the NAT rule and the route for the destination address on " + hop + ": packets that had entered the cloud left it again. " +
 				"If the address has moved, update the inventory.",
 		}
-	case port == agent.ExternalPortName && !slices.Contains(destinationIDs, hop) || result.GetDestination().GetIsRouted() && port == agent.ExternalPortName:
+	case port == agent.ExternalPortName && (!slices.Contains(destinationIDs, hop) || result.GetDestination().GetIsRouted()):
 		return advice{
-			switchOwner, "Check the route to the destination's subnet on " + hop + ", and that its router has that subnet.",
+			switchOwner, "Check the route to the destination's subnet on " + hop + ", unless that subnet is a VLAN, which is not traced.",
 			"Check the route to the destination's subnet on " + hop + ", and that its router has that subnet: a default route takes such packets out of the cloud. " +
-				"A bridge also floods them there if the destination's port is down. If the address has moved or is not listed, update the inventory.",
+				"A bridge also floods them there if the destination's port is down. If the subnet is a VLAN, that port is the right way, and the mark ends there. " +
+				"If the address has moved or is not listed, update the inventory.",
 		}
 	case len(destinationIDs) > 0 && !slices.Contains(destinationIDs, hop):
 		return advice{

@@ -122,7 +122,7 @@ var receiverArmed = premise[packetQuestion]{"ReceiverArmed", pb.InconclusiveReas
 }}
 
 var receiverRecordsComplete = premise[packetQuestion]{"ReceiverRecordsComplete", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
-	result := q.CheckArrivalsComplete(q.receiverEpoch, q.transit)
+	result := q.explainReceiverGap(q.CheckArrivalsComplete(q.receiverEpoch, q.transit))
 	if result.State == fact.Pending && result.Cause == nil {
 		// The watermark is due so late only because the link is slow.
 		result.Cause = q.receiver.FindLinkFact(fact.SlowLink, q.epoch.GetSwitchId())

@@ -19,6 +19,9 @@ const maxPathLength = 4
 // anonymousChainPrefix begins the name that the kernel gives to the chain of "jump { ... }".
 const anonymousChainPrefix = "__chain"
 
+// calicoDefaultDenyComment is on the rule that ends a tier of Calico's policies. That tests a mark, and is not last in its chain.
+const calicoDefaultDenyComment = "Drop if no policies passed packet"
+
 // rulePath is a rule that dropped a packet, then the rule that jumped to its chain, and so on. Unused elements are zero.
 type rulePath [maxPathLength]Rule
 
@@ -206,6 +209,9 @@ func describeDenial(ctx context.Context, path rulePath, usesRuleNumbers bool) *a
 	}
 	switch {
 	case deciding.text == "":
+	case strings.Contains(deciding.text+deciding.comment, calicoDefaultDenyComment):
+		// Calico rewrites its chains, so an allow rule must not go there.
+		drop.IsDefaultDeny, drop.AllowGroups = true, "the endpoint's Calico policies"
 	case deciding.isDefaultDeny():
 		drop.IsDefaultDeny, drop.AllowGroups = true, "chain "+path[index].formatChain()
 	case index > 0:
