@@ -31,7 +31,8 @@ func TestCreateTraceResolvesOriginsAndHints(t *testing.T) {
 		{"vm-2", "10.0.3.9", "10.0.1.5", "out [host-2 vm-2/eth1 10.0.3.9>10.0.1.5] [host-1 " + networkHints + "]"},
 		{"vm-3", "10.0.2.9", "10.0.1.5", "out [host-3 vm-3/ens3 10.0.2.9>10.0.1.5] []"},
 		{"vm-1", "10.0.2.9", "10.0.1.0/24", "in [host-2 vm-2/eth0 10.0.2.9>10.0.1.5] [host-1 " + networkHints + "]"},
-		{"vm-1", "198.51.100.1", "10.0.1.5", "in [gateway-1 external 198.51.100.1>203.0.113.7 gateway-2 external 198.51.100.1>203.0.113.7] [host-1 router-1]"},
+		{"vm-1", "198.51.100.1", "10.0.1.5", "in [gateway-1 external 198.51.100.1>203.0.113.7 gateway-1 external 198.51.100.1>10.0.1.5 " +
+			"gateway-2 external 198.51.100.1>203.0.113.7 gateway-2 external 198.51.100.1>10.0.1.5] [host-1 router-1]"},
 		{"vm-1", "0.0.0.0/0", "203.0.113.7", "in [gateway-1 external 0.0.0.0/0>203.0.113.7 gateway-2 external 0.0.0.0/0>203.0.113.7] [host-1 router-1]"},
 		{"vm-2", "198.51.100.1", "10.0.2.9", "in [gateway-1 external 198.51.100.1>10.0.2.9 gateway-2 external 198.51.100.1>10.0.2.9] [host-2 router-1]"},
 	} {
