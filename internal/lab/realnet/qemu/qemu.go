@@ -1,5 +1,5 @@
 // Package qemu runs a program under a distribution's kernel, in a virtual machine without acceleration or a network. The
-// machine sees the host's files, and what it writes stays in its memory.
+// machine sees the host's files, and what it writes stays in its memory. A warning of its kernel is a failure.
 package qemu
 
 import (
@@ -45,6 +45,7 @@ for module in %s; do /busybox insmod /$module; done
 /busybox mount -t sysfs sysfs /host/sys
 /busybox mount -t devtmpfs devtmpfs /host/dev
 /busybox mount -t tmpfs tmpfs /host/run
+echo 1 >/host/proc/sys/kernel/panic_on_warn
 export PATH=/usr/sbin:/usr/bin:/sbin:/bin TMPDIR=/run HOME=/run
 /busybox chroot /host /usr/bin/env --chdir=%s %s
 echo "` + exitText + `$?"

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -50,7 +51,12 @@ var (
 // the subcommand command.
 func RunMain(m *testing.M, command *cobra.Command) {
 	if len(os.Args) < 2 || os.Args[1] != "agent" {
-		os.Exit(slowtest.RunPackage(m))
+		warningCount, exitCode := readKernelWarningCount(), slowtest.RunPackage(m)
+		if readKernelWarningCount() != warningCount {
+			fmt.Println("FAIL: the kernel has logged a warning during the tests; see dmesg")
+			exitCode = 1
+		}
+		os.Exit(exitCode)
 	}
 	root := &cobra.Command{SilenceUsage: true, SilenceErrors: true}
 	root.AddCommand(command)
@@ -59,6 +65,12 @@ func RunMain(m *testing.M, command *cobra.Command) {
 	err := root.ExecuteContext(ctx)
 	stop()
 	cobra.CheckErr(err)
+}
+
+// readKernelWarningCount returns "" if the kernel does not count its warnings.
+func readKernelWarningCount() string {
+	count, _ := os.ReadFile("/sys/kernel/warn_count")
+	return string(count)
 }
 
 // RequireSuccess ends the test unless all errs are nil.
