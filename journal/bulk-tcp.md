@@ -1,5 +1,7 @@
 # Bulk TCP: split a buffer, or leave it whole
 
+The split has since been [removed](whole-buffers.md).
+
 ## Problem
 
 A traced iperf3 flow lost 16 to 31% of its throughput, against a goal of 2%. The split of a buffer for each mark was suspected, and it can overflow a short queue.

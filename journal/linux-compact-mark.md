@@ -1,5 +1,7 @@
 # The compact mark in the Linux agent
 
+The split of TCP buffers that this describes has since been [removed](whole-buffers.md).
+
 ## Problem
 
 With real guests and default settings, 0 of 20 traces on plain VXLAN and 0 of 8 on OVN at an MTU of 1,442 had the right answer. No packet of a bulk TCP flow could be marked,

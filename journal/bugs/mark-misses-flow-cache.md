@@ -13,3 +13,15 @@
 **Cost.** Two more tc programs for each tunnel packet.
 
 **Reverted.** This fix caused [an outage](ovn-trace-drops-idle-flow.md).
+
+## The second fix
+
+The program that outlives the agent removes the option's 20 bytes at the underlay, and repairs the lengths and checksums. The tunnel's metadata is then that of an unmarked packet, and no program writes it.
+Receive offload may now merge the segment, which the programs follow as they do for the compact mark.
+
+It alters only a single, unfragmented packet with a valid mark and plain, linear headers, to an address of the host, on a listed interface. Preferring the compact mark on OVN was rejected:
+fragments, equal packets and an underlay that resets the TTL need the option.
+
+**Test.** `connectors/mark-misses-flow-cache` loses 0 of 242 packets, and 0 of 866 with `--without-agent`. `TestProbeFilterOfAnOmittedInterfaceHidesNoMark`.
+
+**Cost.** A virtual NIC may pass on a packet whose outer UDP checksum is still to be computed, as veth does for a ping. No helper moves that position, so such a packet keeps its option.

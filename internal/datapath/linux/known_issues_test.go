@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"github.com/curiocloud/hoptrace/agent/conformance"
+	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/testutil/expectedfailure"
 	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // deliversPacket sends a packet with encodedMark and then one without a mark, and reports whether the guest gets the first.
@@ -48,6 +50,22 @@ func TestNewProgramOnTheAgentsMarkBitsDropsNoTracedPacket(t *testing.T) {
 	expectedfailure.Run(t, "a new reader of the agent's bits of skb->mark acts before the next refresh", func(t testing.TB) {
 		if !isDelivered {
 			t.Error("the marked packet was dropped, expected it to be delivered as without the agent")
+		}
+	})
+}
+
+// The gateway's receive offload puts the marked segment in a buffer, of which no outer TTL selects it.
+func TestMarkOfAGuestWithoutSegmentationOffloadPassesAGateway(t *testing.T) {
+	const markCount = 40
+	requireLinuxHost(t, "ethtool")
+	o := startOverlay(t, overlayConfig{hasGateway: true})
+	runCommands(t, o.hosts[0].guest, "ethtool -K eth0 tso off")
+	client, server := o.traceFlow(t, flow.TCP, markCount)
+	o.sendUntilMarked(t, markCount, func() { transferData(t, client, server, make([]byte, 8*o.guestMTU)) })
+	count := o.collectors[1].countMatchingRecords(pb.EventKind_leave, record.GetHasCompactMark)
+	expectedfailure.Run(t, "a gateway cannot pass on the mark of a single segment that its receive offload has merged", func(t testing.TB) {
+		if count != markCount {
+			t.Errorf("%d marks left the gateway, expected %d", count, markCount)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/hooks"
@@ -19,8 +20,8 @@ const obsoleteFilterName = "hoptrace-marks"
 // obsoleteLinkNames are the interfaces in which release 0.4.0 splits TCP buffers, and which it leaves if it is killed.
 var obsoleteLinkNames = []string{"hoptrace-split", "hoptrace-out"}
 
-// removeObsoleteFilters deletes that filter from each tunnel interface, and those interfaces. It also deletes the ingress program
-// of an agent that was killed before Linux 6.6, which may be of release 0.3.0.
+// removeObsoleteFilters deletes that filter from each tunnel interface, those interfaces, and the probe filters of interfaces that are no
+// underlay. It also deletes the ingress program of an agent that was killed before Linux 6.6, which may be of release 0.3.0.
 func (c *config) removeObsoleteFilters() error {
 	links, err := listLinks()
 	if err != nil {
@@ -30,6 +31,13 @@ func (c *config) removeObsoleteFilters() error {
 		name := link.Attrs().Name
 		if slices.Contains(obsoleteLinkNames, name) {
 			_ = netlink.LinkDel(link) // The first ends with the second, and neither gets a packet.
+			continue
+		}
+		// The filter would erase the marks that arrive unseen by an interface which is no longer listed.
+		if !slices.Contains(c.underlayInterfaces, name) {
+			if err := bpf.RemovePersistentPrograms(link, hooks.ProbeFilterName); err != nil && !errors.Is(err, unix.ENODEV) {
+				return fmt.Errorf("remove the probe filter of an earlier agent from %s: %w", name, err)
+			}
 		}
 		if link.Type() != "geneve" && !slices.Contains(c.tunnelInterfaces, name) {
 			continue

@@ -16,9 +16,6 @@ import (
 // needs no qdisc, and outlives its process if it has no link. Only CAP_SYS_ADMIN may read the name of such a program, so an
 // alternative name of the interface has its ID.
 
-// alternativeNameFormat is completed with FilterOptions.Name, the interface's index and the program's ID.
-const alternativeNameFormat = "%s-%d-%d"
-
 // ListPersistentProgramIDs returns the IDs of the tcx programs with name that AttachPersistently has added to device.
 func ListPersistentProgramIDs(device netlink.Link, name string) (ids []ebpf.ProgramID) {
 	for _, alternativeName := range device.Attrs().AltNames {
@@ -52,13 +49,10 @@ func AttachPersistently(program *ebpf.Program, interfaceIndex int, options Filte
 	}
 	id, _ := info.ID() // Every kernel with tcx has program IDs.
 	attached := unlinkedAttachment{interfaceIndex, id}
-	formatName := func(id ebpf.ProgramID) string {
-		return fmt.Sprintf(alternativeNameFormat, options.Name, interfaceIndex, id)
-	}
 	// The name comes first, so that no program remains without one.
 	if !slices.Contains(earlierIDs, id) {
-		if err := netlink.LinkAddAltName(device, formatName(id)); err != nil {
-			return nil, fmt.Errorf("add the alternative name %s: %w", formatName(id), err)
+		if err := netlink.LinkAddAltName(device, attached.formatName(options.Name)); err != nil {
+			return nil, fmt.Errorf("add the alternative name %s: %w", attached.formatName(options.Name), err)
 		}
 	}
 	if !attached.IsAttached() {
@@ -67,15 +61,20 @@ func AttachPersistently(program *ebpf.Program, interfaceIndex int, options Filte
 		}
 	}
 	for _, earlierID := range earlierIDs {
-		if earlierID == id {
-			continue
+		if earlierID != id {
+			err = errors.Join(err, unlinkedAttachment{interfaceIndex, earlierID}.remove(device, options.Name))
 		}
-		if err := (unlinkedAttachment{interfaceIndex, earlierID}).detach(); err != nil {
-			return nil, fmt.Errorf("detach the earlier program with ID %d: %w", earlierID, err)
-		}
-		err = errors.Join(err, netlink.LinkDelAltName(device, formatName(earlierID)))
 	}
 	return attached, err
+}
+
+// RemovePersistentPrograms undoes each AttachPersistently with name on device.
+func RemovePersistentPrograms(device netlink.Link, name string) error {
+	err := RemoveIngressFilters(device.Attrs().Index, name)
+	for _, id := range ListPersistentProgramIDs(device, name) {
+		err = errors.Join(err, unlinkedAttachment{device.Attrs().Index, id}.remove(device, name))
+	}
+	return err
 }
 
 // PersistentAttachment is the result of AttachPersistently.
@@ -103,22 +102,34 @@ func (a unlinkedAttachment) IsAttached() bool {
 	return index >= 0
 }
 
-// detach names the program by its successor, because the kernel takes an ID only for that. It must have one.
+// formatName returns the alternative name for a program with name. It must be unique in the network namespace.
+func (a unlinkedAttachment) formatName(name string) string {
+	return fmt.Sprintf("%s-%d-%d", name, a.interfaceIndex, a.programID)
+}
+
+// remove detaches the program, which has name, from device, and deletes its alternative name.
+func (a unlinkedAttachment) remove(device netlink.Link, name string) error {
+	if err := a.detach(); err != nil {
+		return fmt.Errorf("detach the program with ID %d: %w", a.programID, err)
+	}
+	return netlink.LinkDelAltName(device, a.formatName(name))
+}
+
+// detach names the program by its position, because the kernel takes an ID only for a neighbour.
 func (a unlinkedAttachment) detach() error {
 	listed, index, err := a.findProgram()
 	if index < 0 {
 		return err
-	}
-	if index == len(listed.Programs)-1 {
-		return errors.New("it is the last program, expected its replacement after it")
 	}
 	// link.RawDetachProgram requires the program's file descriptor. This is the start of union bpf_attr.
 	attributes := struct {
 		interfaceIndex, _, attachType, flags, _, relativeID uint32
 		expectedRevision                                    uint64
 	}{
-		interfaceIndex: uint32(a.interfaceIndex), attachType: unix.BPF_TCX_INGRESS, flags: unix.BPF_F_BEFORE | unix.BPF_F_ID,
-		relativeID: uint32(listed.Programs[index+1].ID), expectedRevision: listed.Revision,
+		interfaceIndex: uint32(a.interfaceIndex), attachType: unix.BPF_TCX_INGRESS, flags: unix.BPF_F_AFTER, expectedRevision: listed.Revision,
+	}
+	if index+1 < len(listed.Programs) {
+		attributes.flags, attributes.relativeID = unix.BPF_F_BEFORE|unix.BPF_F_ID, uint32(listed.Programs[index+1].ID)
 	}
 	if _, _, errorNumber := unix.Syscall(unix.SYS_BPF, unix.BPF_PROG_DETACH, uintptr(unsafe.Pointer(&attributes)), unsafe.Sizeof(attributes)); errorNumber != 0 {
 		return errorNumber

@@ -287,6 +287,9 @@ func (h *Hooks) SetLowerInterfaces(indexes []uint32) (err error) {
 // process. It is not safe for concurrent use with itself.
 func (i *Interface) InstallFilter() (err error) {
 	if i.role == Underlay && (i.filter == nil || !i.filter.IsAttached()) {
+		if err := i.hooks.tables.filteredInterfaces.Put(uint32(i.index), uint32(1)); err != nil {
+			return err
+		}
 		i.filter, err = bpf.AttachPersistently(i.hooks.probeFilter, i.index, bpf.FilterOptions{Name: ProbeFilterName, Priorities: filterPriorities, AllowsSharedBlock: true})
 	}
 	return err

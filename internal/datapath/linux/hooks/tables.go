@@ -31,6 +31,8 @@ type tables struct {
 	interfaces, peers *ebpf.Map
 	// foreignAddresses has tunnel addresses that are not the host's, and localAddresses those that are.
 	foreignAddresses, localAddresses *ebpf.Map
+	// filteredInterfaces has those of InstallFilter, also after their Close.
+	filteredInterfaces *ebpf.Map
 	// lowerInterfaces has the interfaces by which the packets of a StackedPort leave the host.
 	lowerInterfaces              *ebpf.Map
 	slots, datagrams             *ebpf.Map
@@ -74,29 +76,30 @@ func (h *Hooks) createTables(config Config) (err error) {
 	barrierSpec.InnerMap = globalsSpec
 	h.tables = tables{
 		events: create(&ebpf.MapSpec{Name: "ht_events", Type: ebpf.RingBuf, MaxEntries: config.RingBytes}), globals: create(globalsSpec), barrier: create(barrierSpec),
-		interfaces:        create(describeTable[uint32, Role]("interfaces", ebpf.Hash, maxInterfaceCount, onDemand)),
-		lowerInterfaces:   create(describeTable[uint32, uint32]("lower_links", ebpf.Hash, maxInterfaceCount, onDemand)),
-		peers:             create(describeTable[Address, peer]("peers", ebpf.Hash, maxPeerCount, onDemand)),
-		foreignAddresses:  create(describeTable[Address, uint32]("foreign", ebpf.Hash, maxPeerCount, onDemand)),
-		localAddresses:    create(describeTable[Address, uint32]("local", ebpf.Hash, maxPeerCount, onDemand)),
-		slots:             create(describeTable[uint32, slot]("slots", ebpf.Array, h.socketMarkMask>>h.getSocketMarkShift()+1, 0)),
-		datagrams:         create(describeTable[datagramKey, markedDatagram]("datagrams", ebpf.LRUHash, maxDatagramCount, 0)),
-		requests:          create(describeTable[requestKey, uint64]("requests", ebpf.LRUHash, maxRequestCount, 0)),
-		headerCopies:      create(describeTable[headerCopyKey, headerCopy]("header_copies", ebpf.LRUHash, maxHeaderCopyCount, 0)),
-		compactKeys:       create(describeTable[compactKey, compactKeyUse]("compact_keys", ebpf.Hash, maxCompactKeyCount, onDemand)),
-		segmentStates:     create(describeTable[uint32, segmentState]("segments", ebpf.PerCPUArray, 1, 0)),
-		parserOffsets:     create(describeTable[uint32, uint64]("offsets", ebpf.PerCPUArray, 1, 0)),
-		shapes:            create(describeTable[uint32, portShapes]("shapes", ebpf.Hash, maxInterfaceCount, onDemand)),
-		buckets:           create(describeTable[bucketKey, bucket]("buckets", ebpf.Hash, maxSamplerCount, onDemand)),
-		samplers:          create(describeTable[uint32, sampler]("samplers", ebpf.Array, maxSamplerCount, unix.BPF_F_MMAPABLE)),
-		flowCounters:      create(describeTable[Point, flowCounter]("flow_counts", ebpf.Hash, maxFlowCounterCount, 0)),
-		tunnelCounters:    create(describeTable[Point, uint64]("link_counts", ebpf.Hash, maxTunnelCounterCount, onDemand)),
-		fingerprintScopes: create(describeTable[scopeKey, uint32]("scopes", ebpf.Hash, maxFingerprintScopeCount, onDemand)),
-		ringEntries:       create(describeTable[uint32, ringEntry]("fingerprints", ebpf.Array, ringCount*config.FingerprintCount, unix.BPF_F_MMAPABLE)),
-		linkRates:         create(describeTable[uint32, linkRate]("link_rates", ebpf.PerCPUArray, linkRateCount, 0)),
-		matches:           create(describeTable[uint32, matchList]("matches", ebpf.PerCPUArray, 1, 0)),
-		options:           create(describeTable[uint32, optionBuffer]("options", ebpf.PerCPUArray, 1, 0)),
-		transmissions:     create(describeTable[uint32, transmission]("transmit", ebpf.PerCPUArray, transmissionCount, 0)),
+		interfaces:         create(describeTable[uint32, Role]("interfaces", ebpf.Hash, maxInterfaceCount, onDemand)),
+		filteredInterfaces: create(describeTable[uint32, uint32]("filtered_links", ebpf.Hash, maxInterfaceCount, onDemand)),
+		lowerInterfaces:    create(describeTable[uint32, uint32]("lower_links", ebpf.Hash, maxInterfaceCount, onDemand)),
+		peers:              create(describeTable[Address, peer]("peers", ebpf.Hash, maxPeerCount, onDemand)),
+		foreignAddresses:   create(describeTable[Address, uint32]("foreign", ebpf.Hash, maxPeerCount, onDemand)),
+		localAddresses:     create(describeTable[Address, uint32]("local", ebpf.Hash, maxPeerCount, onDemand)),
+		slots:              create(describeTable[uint32, slot]("slots", ebpf.Array, h.socketMarkMask>>h.getSocketMarkShift()+1, 0)),
+		datagrams:          create(describeTable[datagramKey, markedDatagram]("datagrams", ebpf.LRUHash, maxDatagramCount, 0)),
+		requests:           create(describeTable[requestKey, uint64]("requests", ebpf.LRUHash, maxRequestCount, 0)),
+		headerCopies:       create(describeTable[headerCopyKey, headerCopy]("header_copies", ebpf.LRUHash, maxHeaderCopyCount, 0)),
+		compactKeys:        create(describeTable[compactKey, compactKeyUse]("compact_keys", ebpf.Hash, maxCompactKeyCount, onDemand)),
+		segmentStates:      create(describeTable[uint32, segmentState]("segments", ebpf.PerCPUArray, 1, 0)),
+		parserOffsets:      create(describeTable[uint32, uint64]("offsets", ebpf.PerCPUArray, 1, 0)),
+		shapes:             create(describeTable[uint32, portShapes]("shapes", ebpf.Hash, maxInterfaceCount, onDemand)),
+		buckets:            create(describeTable[bucketKey, bucket]("buckets", ebpf.Hash, maxSamplerCount, onDemand)),
+		samplers:           create(describeTable[uint32, sampler]("samplers", ebpf.Array, maxSamplerCount, unix.BPF_F_MMAPABLE)),
+		flowCounters:       create(describeTable[Point, flowCounter]("flow_counts", ebpf.Hash, maxFlowCounterCount, 0)),
+		tunnelCounters:     create(describeTable[Point, uint64]("link_counts", ebpf.Hash, maxTunnelCounterCount, onDemand)),
+		fingerprintScopes:  create(describeTable[scopeKey, uint32]("scopes", ebpf.Hash, maxFingerprintScopeCount, onDemand)),
+		ringEntries:        create(describeTable[uint32, ringEntry]("fingerprints", ebpf.Array, ringCount*config.FingerprintCount, unix.BPF_F_MMAPABLE)),
+		linkRates:          create(describeTable[uint32, linkRate]("link_rates", ebpf.PerCPUArray, linkRateCount, 0)),
+		matches:            create(describeTable[uint32, matchList]("matches", ebpf.PerCPUArray, 1, 0)),
+		options:            create(describeTable[uint32, optionBuffer]("options", ebpf.PerCPUArray, 1, 0)),
+		transmissions:      create(describeTable[uint32, transmission]("transmit", ebpf.PerCPUArray, transmissionCount, 0)),
 	}
 	if err != nil {
 		return err

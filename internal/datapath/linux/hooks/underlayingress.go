@@ -85,21 +85,37 @@ func isProbe(encoded bpf.Memory) bpf.Condition {
 }
 
 // buildProbeFilter is the program that discards probes while no agent runs. The kernel would ignore the mark's option,
-// and give them to a guest. It follows buildUnderlayIngress, and also removes the option from other packets.
+// and give them to a guest. It follows buildUnderlayIngress, and also removes the option from other packets, and restores an outer
+// TTL that no agent has.
 func (a assembler) buildProbeFilter() {
 	a.Block(func(done bpf.Label) {
 		a.skipTunnelPacketWithoutMark(a.peekInPlace, false, done, func(bpf.Memory, bpf.Memory) { a.Jump(done) })
 		event, p := bpf.DeclareZero[Event](a.Builder), a.newClassifierParser(done)
-		_, optionOffset := p.parseTunnel(a.getGlobals(), event, "Source")
-		a.JumpIf(done, optionOffset.Is(0))
+		headerOffset, optionOffset := p.parseTunnel(a.getGlobals(), event, "Source")
+		a.If(optionOffset.Is(0), func() {
+			a.requireFilteredInterface(done)
+			p.parseFrame(event)
+			a.hideFromVerifier(event)
+			a.If(bpf.Any(hasCompactLifetime(event), hasBufferLifetime(event)), func() { a.restoreOuterLifetime(p, event, headerOffset) })
+			a.Jump(done)
+		})
 		p.read(event.Field("Mark"), optionOffset.Plus(optionHeaderSize))
 		a.validateMark(event.Field("Mark"), done)
 		a.If(isProbe(event.Field("Mark")), func() { a.Return(bpf.Discard) })
 		a.hideFromVerifier(event)
 		a.hideFromVerifier(optionOffset)
+		a.requireFilteredInterface(done)
 		a.removeMarkOption(p, event, optionOffset)
 	})
 	a.Return(bpf.Continue)
+}
+
+// requireFilteredInterface jumps to other unless InstallFilter was called for the packet's interface. Another one may share its filters,
+// and a mark that arrives there must remain for the program of the tunnel, which reports it as unseen.
+func (a assembler) requireFilteredInterface(other bpf.Label) {
+	a.Block(func(bpf.Label) {
+		bpf.LookupNumber[uint32](a.Builder, a.tables.filteredInterfaces, bpf.SocketBuffer("InterfaceIndex"), other)
+	})
 }
 
 // AddForeignAddress stops counting the unmarked tunnel packets to address, which is not the host's.
