@@ -39,6 +39,8 @@ func (a assembler) countPackets(p *parser, event bpf.Memory, buffer bpf.Value, b
 		})
 		p.countSegments(event, bufferLength, segmentationSize, func(payloadSize bpf.Memory) { a.excludeInnerHeaders(event, buffer, payloadSize) })
 	})
+	// Each program's parsing ends here.
+	a.hideFromVerifier(event)
 }
 
 // excludeInnerHeaders lowers payloadSize, that of the parsed packet of event, if buffer has a guest's own tunnel. Each segment

@@ -17,6 +17,7 @@ func (a assembler) buildUnderlayIngress() {
 		headerOffset, optionOffset := a.parseArrivingTunnel(p, event)
 		p.parseFrame(event)
 		a.countPackets(p, event, bpf.Context(), bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
+		a.hideFromVerifier(optionOffset)
 		a.setFingerprint(p, event)
 		describeArrival := func() {
 			p.readFirstOption(event, headerOffset)
