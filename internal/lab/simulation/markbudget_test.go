@@ -96,3 +96,18 @@ func TestTraceThatIsHeldUntilItsDeadlineGivesNoAllClear(t *testing.T) {
 		t.Errorf("failures = %v with %d incomplete samples, expected none with some", outcome.Failures, incompleteCount)
 	}
 }
+
+func TestTraceThatEndsWhileItWaitsForABudgetHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	text := "settings seed=1 collector_count=1 arm_ahead switch_mark_budget=100\n"
+	for index, words := range []string{"submit_time=1s marks_per_second=50 window=4m deadline=5m", "submit_time=10s marks_per_second=50 window=10s deadline=25s",
+		"submit_time=50s marks_per_second=10 window=30s deadline=2m"} {
+		text += fmt.Sprintf("flow id=%[1]d packets_per_second=%[2]d\n stage switch_ids=a%[1]d\n stage switch_ids=gateway\n stage switch_ids=b%[1]d\n", index+1, 1+59*min(index, 1))
+		text += fmt.Sprintf("trace tag=%[1]d flow_id=%[1]d is_batch packet_cap=300 hint_switch_ids=b%[1]d,gateway %[2]s\n", index+1, words)
+	}
+	script, err := ReadScript(strings.NewReader(text))
+	testrequire.NoError(t, err)
+	if last := Run(script.Schedule).History.Traces[2].Final; last.GetVerdict().GetOutcome() != pb.Outcome_no_loss {
+		t.Errorf("the last trace: %s; expected no_loss", last.GetSummary())
+	}
+}

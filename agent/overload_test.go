@@ -1,0 +1,75 @@
+package agent_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
+)
+
+// listDivisors logs marksPerSecond arrivals for duration, and calls disturb every 10 ms. It returns the divisors that the agent sends.
+func (f *fixture) listDivisors(duration time.Duration, marksPerSecond int, disturb func()) (divisors []uint32) {
+	for range duration / (10 * time.Millisecond) {
+		for index := range marksPerSecond / 100 {
+			f.receiveMarked(mark.PacketID(index))
+		}
+		disturb()
+		time.Sleep(10 * time.Millisecond)
+		synctest.Wait()
+		for message := f.session.Next(); message != nil; message = f.session.Next() {
+			for _, status := range message.GetStatuses() {
+				if status.GetMarkRateDivisor() > 0 {
+					divisors = append(divisors, status.GetMarkRateDivisor())
+				}
+			}
+		}
+	}
+	return slices.Compact(divisors)
+}
+
+func TestSwitchThatFallsBehindSlowsTheMarking(t *testing.T) {
+	for name, test := range map[string]struct {
+		marksPerSecond int
+		disturb        func(f *fixture)
+		expected       []uint32
+	}{
+		"a backlog":                {2000, func(f *fixture) { f.NoteReceiveBacklog(0.2) }, []uint32{2, 4, 8}},
+		"a short queue":            {2000, func(f *fixture) { f.NoteReceiveBacklog(0.05) }, nil},
+		"drops":                    {2000, func(f *fixture) { f.CountReceiveDrops(1) }, []uint32{4, 16, 64}},
+		"drops without many marks": {100, func(f *fixture) { f.CountReceiveDrops(1) }, nil},
+		"a long receive delay": {2000, func(f *fixture) {
+			f.ArriveFromTunnel("peer", pb.Link_geneve, nil, &agent.Packet{Flow: testPacket.Flow, ReceiveDelay: time.Second})
+		}, []uint32{2, 4, 8}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newCompactFixture(t)
+				if divisors := f.listDivisors(700*time.Millisecond, test.marksPerSecond, func() { test.disturb(f) }); !slices.Equal(divisors, test.expected) {
+					t.Errorf("divisors = %v, expected %v", divisors, test.expected)
+				}
+				if later := f.listDivisors(20*time.Second, 100, func() {}); len(test.expected) > 0 && (len(later) < 3 || later[len(later)-1] != 1) {
+					t.Errorf("divisors after the backlog = %v, expected a return to 1 in steps", later)
+				}
+			})
+		})
+	}
+}
+
+func TestPersistentBacklogStopsTheFingerprintsAndSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newCompactFixture(t)
+		f.startRing()
+		f.listDivisors(time.Second, 2000, func() { f.CountReceiveDrops(1) })
+		f.receiveUnmarked(makeFingerprinted(10))
+		f.advance(5 * time.Second)
+		f.receiveUnmarked(makeFingerprinted(10))
+		query := &pb.FingerprintQuery{QueryId: 1, Peer: "peer", Flow: testPacket.Flow.Proto(), Fingerprint: 10, Start: int64(2 * time.Second), End: int64(8 * time.Second)}
+		if answer := f.ask(query)[0]; answer.GetPacketCount() != 1 || isComplete(answer, 2*time.Second) {
+			t.Errorf("answer = %v, expected only the packet after the backlog, and no completeness before it", answer)
+		}
+	})
+}
