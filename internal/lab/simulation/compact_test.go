@@ -128,3 +128,28 @@ func TestCompetingTracesNameALossyCompactLinkInALargeFailoverGroup(t *testing.T)
 		t.Errorf("%d of %d verdicts name the link from r2 to r3, expected all", matchCount, seedCount)
 	}
 }
+
+// So many traces make each hop require keys.
+func TestManyTracesOfOneFlowOverCompactLinks(t *testing.T) {
+	const traceCount = 12
+	for fault, expected := range map[string]string{
+		"":                                              "outcome=no_loss",
+		"kind=drop switch_id=b probability=0.5":         "outcome=dropped forward_site=b",
+		"kind=drop switch_id=c reason=acl_deny":         "outcome=denied forward_site=c",
+		"kind=drop switch_id=b on_link":                 "outcome=dropped forward_site=b>c",
+		"kind=drop switch_id=b on_link probability=0.3": "outcome=dropped forward_site=b>c",
+	} {
+		script := "settings seed=1 arm_ahead\nflow reply packets_per_second=600\n stage switch_ids=a link=vxlan\n stage switch_ids=b has_source_nat link=vxlan\n stage switch_ids=c\n"
+		var expectations string
+		for tag := 1; tag <= traceCount; tag++ {
+			script += fmt.Sprintf("trace tag=%d submit_time=%dms packet_cap=200 marks_per_second=20 window=30s deadline=2m trace_replies\n", tag, 6000+200*tag)
+			expectations += fmt.Sprintf("\ntrace-%d %s", tag, expected)
+		}
+		if fault != "" {
+			script += "network-fault id=fault " + fault + "\n"
+		}
+		if failures := runScriptText(t, script+expectationSeparator+expectations).Failures; len(failures) > 0 {
+			t.Errorf("%q: failures = %v, expected none", fault, failures)
+		}
+	}
+}
