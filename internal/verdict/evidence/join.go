@@ -24,6 +24,9 @@ const (
 	maxJoinLag  = int64(mark.CompactKeyLifetime - 5*time.Second)
 )
 
+// maxDuplicateCount bounds the late arrivals that are attached to one leave. More are a stream of equal packets with false marks.
+const maxDuplicateCount = 8
+
 // visitRecord is a record with a visit number.
 type visitRecord struct {
 	storedRecord
@@ -207,6 +210,7 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord, leaves []*compactLea
 	}
 	arrival := timedRecord{timeRange: epoch.findTimeRange(arrive.time), maxReceiveDelay: computeMaxReceiveDelay(arrive.event)}
 	earliest := arrival.start - arrival.maxReceiveDelay
+	hasEqualPackets := l.join.isDecided && slices.ContainsFunc(leaves, func(other *compactLeave) bool { return other.packetID != leaves[0].packetID })
 	var minDistance int64
 	var nearest *compactLeave
 	var nearestTime timeRange
@@ -215,9 +219,7 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord, leaves []*compactLea
 		lead, lag := leaveTime.end-earliest, arrival.end-leaveTime.start
 		isInWindow := l.epochs[leave.epochIndex].clock.IsKnown() && lead <= maxJoinLead && lag <= maxJoinLag
 		isOtherTurn := hopCount == 1 && leave.hopLimit != arrive.hopLimit && leave.hopLimit != 0 && arrive.hopLimit != 0
-		// Among equal packets, a further arrival that is not prompt may be any later one with a false mark. No summary follows that could tell.
-		isSurplus := l.join.isDecided &&
-			(l.join.surplusIDs.Contains(int(leave.packetID)) || leave.hasArrival && (len(leaves) > 1 || leave.hasDuplicate) && !isPrompt(leaveTime, arrival))
+		isSurplus := l.join.isDecided && l.mayBeFalseMark(leave, hasEqualPackets, isPrompt(leaveTime, arrival))
 		if distance := max(lead, lag); !isOtherTurn && !isSurplus && (isInWindow || l.join.isDecided) && (!isJoined || distance < minDistance) {
 			nearest, nearestTime, minDistance, isJoined = leave, leaveTime, distance, true
 		}
@@ -228,10 +230,19 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord, leaves []*compactLea
 		if epoch.visits.joined == nil {
 			epoch.visits.joined = make(map[mark.PacketID]joinedVisit, len(epoch.visits.unjoined)/2)
 		}
-		nearest.hasDuplicate = nearest.hasArrival
+		nearest.joinCount = min(nearest.joinCount+1, maxDuplicateCount)
 		epoch.visits.joined[arrive.packetID], nearest.hasArrival = visit, nearest.hasArrival || hopCount == 1
 	}
 	return visit, isJoined
+}
+
+// mayBeFalseMark reports whether an arrival after the verdict, with the key of leave, may be that of an unmarked packet. No summary
+// follows that could tell. hasEqualPackets is set if the key is also that of another marked packet.
+func (l *Log) mayBeFalseMark(leave *compactLeave, hasEqualPackets, isPrompt bool) bool {
+	if hasEqualPackets {
+		return l.join.surplusIDs.Contains(int(leave.packetID)) || leave.hasArrival && !isPrompt
+	}
+	return leave.joinCount == maxDuplicateCount && !isPrompt
 }
 
 // contradicts reports whether watermark covers the time of v and not its records, because a claim has replayed them since.

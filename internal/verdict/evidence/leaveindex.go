@@ -23,8 +23,9 @@ type compactLeave struct {
 	epochIndex, eventIndex, flowIndex uint16
 	packetID                          mark.PacketID
 	hopLimit                          uint8
-	// hasArrival is set once a visit of the next hop has joined it, and hasDuplicate once a second has.
-	hasArrival, hasDuplicate bool
+	// hasArrival is set once a visit of the next hop has joined it. joinCount counts the visits, up to maxDuplicateCount.
+	hasArrival bool
+	joinCount  uint8
 }
 
 // chainKey is the part of a linkKey by which leaves are indexed.
