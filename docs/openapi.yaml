@@ -2943,6 +2943,7 @@ components:
         - arrival_unattributed
         - arrival_stalled
         - arrival_after_restart
+        - arrival_surplus
       description: MarkCheck is what the ends of a link saw of unmarked packets, for marked ones that left on it and have no later record.
     hoptrace.v1.MarkPeriod:
       type: object

@@ -9,6 +9,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
 	"github.com/curiocloud/hoptrace/internal/util/packetset"
 	"github.com/curiocloud/hoptrace/mark"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // isAttributable reports whether the stored records show that the record of hop with sequence is of this trace. That of a
@@ -30,6 +31,10 @@ func (c *traceCheck) isAttributable(hop *hopTruth, epoch *epochTruth, sequence i
 		if arrival.hop != hop || arrival.HopIndex != record.HopIndex || arrival.Action != ledger.Arrived || !arrival.IsCompact {
 			return false
 		}
+		// Among equal packets, an arrival beside surplus ones may be of an unmarked packet.
+		if p.mark != nil && len(c.listEqualPackets(packetID)) > 0 && c.hasSurplusCheck() && c.mayHaveSurplusArrivals(arrival.Peer, p.mark.Reply) {
+			return true
+		}
 		isArrive := record.Kind == uint8(arrival.Action.GetRecordKind())
 		hasLeave := p.has(func(sent *event) bool {
 			return sent.Action == ledger.Sent && sent.IsCompact && arrival.receives(sent) && stored.hasAllRecords(p, sent, packetID)
@@ -41,6 +46,20 @@ func (c *traceCheck) isAttributable(hop *hopTruth, epoch *epochTruth, sequence i
 // isCompactMarkUnread reports whether e sends the compact mark to a switch that does not read it.
 func (c *traceCheck) isCompactMarkUnread(e *event) bool {
 	return e.Action == ledger.Sent && e.IsCompact && c.hasTracerFault(e.Peer, c.readableTime, faults.OmitCompactMarks, faults.OmitCapabilities)
+}
+
+// hasSurplusCheck reports whether the evidence has left out arrivals because they outnumber their leaves.
+func (c *traceCheck) hasSurplusCheck() bool {
+	return slices.ContainsFunc(c.trace.Final.GetEvidence().GetTrails(), func(trail *pb.Trail) bool {
+		return slices.ContainsFunc(trail.GetSteps(), func(step *pb.Step) bool { return step.GetMarkCheck() == pb.MarkCheck_arrival_surplus })
+	})
+}
+
+// mayHaveSurplusArrivals reports whether a link of senderID duplicated packets or gave them false compact marks.
+func (c *traceCheck) mayHaveSurplusArrivals(senderID string, reply bool) bool {
+	return slices.ContainsFunc(c.listNetworkFaults(senderID, reply), func(fault *history.NetworkFault) bool {
+		return fault.Fault.OnLink && (fault.Fault.Kind == vswitch.FaultFalseMark || fault.Fault.Kind == vswitch.FaultDuplicate)
+	})
 }
 
 // mayStandForLostRetransmission reports whether p crossed the link of sent without its mark, and the link lost packets of

@@ -186,6 +186,9 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 	case pb.InconclusiveReason_mark_lost:
 		return c.lostMarks(reply)
 	case pb.InconclusiveReason_mark_unverified:
+		if strings.Contains(uncertainty.GetDetail(), "more equal packets arrived") {
+			return c.mayHaveSurplusArrivals(uncertainty.GetLastSeenSwitchId(), reply)
+		}
 		return c.hadPacketVanishBefore(hop, reply)
 	case pb.InconclusiveReason_cancelled:
 		return c.isCancelled()

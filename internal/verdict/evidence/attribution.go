@@ -53,11 +53,13 @@ type unattributedArrivals struct {
 	hasWaitedLong bool
 	// followsRestart is set if one may have been marked for another trace, before or after the restart of an earlier hop's agent.
 	followsRestart bool
+	// hasSurplus is set if they outnumber their leaves.
+	hasSurplus bool
 }
 
 func (u *unattributedArrivals) merge(other unattributedArrivals) {
 	u.sender, u.dueTime = cmp.Or(other.sender, u.sender), max(u.dueTime, other.dueTime)
-	u.followsRestart = u.followsRestart || other.followsRestart
+	u.followsRestart, u.hasSurplus = u.followsRestart || other.followsRestart, u.hasSurplus || other.hasSurplus
 }
 
 // awaitSender reports whether the watermark of sender precedes dueTime, and then notes that in u.
@@ -140,10 +142,11 @@ func (j *joinState) addInterchangeable(packetID mark.PacketID, leaves []*compact
 
 // addMatches adds the arrivals of link to matches, each with its leave if it can be of no unreported one.
 func (l *Log) addMatches(link *markedLink, matches visitMatches) {
+	mayHaveFalseMarks := link.mayHaveFalseMarks()
 	for index, arrival := range link.arrivals {
-		match := &visitMatch{arrival: arrival, hopCount: 1}
+		match := &visitMatch{arrival: arrival, hopCount: 1, doubt: unattributedArrivals{hasSurplus: mayHaveFalseMarks}}
 		matches.byID[arrival.getVisitID()] = match
-		if link.leaveIndexes[index] == noLeave || !isAttributable(link.leaves[link.leaveIndexes[index]], arrival, &match.doubt) {
+		if mayHaveFalseMarks || link.leaveIndexes[index] == noLeave || !isAttributable(link.leaves[link.leaveIndexes[index]], arrival, &match.doubt) {
 			l.addUnattributed(link, match.doubt)
 			continue
 		}
@@ -152,6 +155,23 @@ func (l *Log) addMatches(link *markedLink, matches visitMatches) {
 			match.hopCount = 2
 		}
 	}
+}
+
+// mayHaveFalseMarks reports whether more of the equal packets of l arrived with the compact mark than had left with it by then,
+// while its sender also sent unmarked packets of their connection. A device may have given those a TTL in the mark's range, and
+// each can then take the place of a lost mark.
+func (l *markedLink) mayHaveFalseMarks() bool {
+	if len(l.leaves) < 2 {
+		return false
+	}
+	first, last := l.leaves[0], l.leaves[len(l.leaves)-1]
+	if first.epoch != last.epoch || !first.epoch.hasAllRecords(timeRange{first.end, last.end}) ||
+		(first.counterNumber != 0 && first.counterNumber == last.counterNumber && subtractCounts(last.flowCount, first.flowCount) < int64(len(l.leaves))) {
+		return false
+	}
+	// The sender may not have reported the leaves of later arrivals yet.
+	watermarkTime, _ := last.epoch.WatermarkBounds()
+	return len(l.arrivals) > len(l.leaves) && l.arrivals[len(l.leaves)].end <= max(last.start, int64(watermarkTime))
 }
 
 // addUnattributed keeps the leaves of link from counting as lost, because an arrival that may be of any of them is left out.

@@ -213,6 +213,9 @@ func (s *summarizer) withholdUnclaimed(vanished []passage) []passage {
 
 // explainUnjoinedArrival returns the pb.MarkCheck of a mark from senderID that may be an arrival which has not joined it.
 func (s *summarizer) explainUnjoinedArrival(senderID string, unattributed unattributedArrivals) pb.MarkCheck {
+	if unattributed.hasSurplus {
+		return pb.MarkCheck_arrival_surplus
+	}
 	if sender := unattributed.sender; sender != nil && s.findHop(sender.facts.GetSwitchId()).GetCurrentEpoch() == sender.ID() {
 		sender.queries.dueTime = max(sender.queries.dueTime, unattributed.dueTime)
 		return pb.MarkCheck_sender_awaited

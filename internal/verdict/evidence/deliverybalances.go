@@ -29,6 +29,8 @@ type entryCounts struct {
 	markedConnectionCount float64
 	// unmatchedCount estimates the further packets that entered while their own sampler was closed.
 	unmatchedCount float64
+	// estimatedCount of packetCount rest on a sampler's mean rate.
+	estimatedCount float64
 }
 
 // samplerEntries is the packets of one sampler from its first mark on. earlierCount more had matched since openTime.
@@ -93,7 +95,7 @@ func (s *summarizer) addDeliveryBalance(direction pb.Direction, entry *entryCoun
 		return
 	}
 	// The estimated parts vary as the counts of random arrivals do, and a short burst may lie at either end.
-	tolerance := minDeviationCount * max(minDeviationCount, math.Sqrt(delivered.estimatedCount+entry.unmatchedCount))
+	tolerance := minDeviationCount * max(minDeviationCount, math.Sqrt(delivered.estimatedCount+entry.estimatedCount+entry.unmatchedCount))
 	deficit := entry.packetCount + entry.unmatchedCount - delivered.packetCount
 	if -deficit > entry.packetCount/maxSurplusDivisor+tolerance {
 		// Packets of other flows, as behind a source NAT, take the places of lost ones. Hop counters do not mix them.
@@ -117,11 +119,11 @@ func (s *summarizer) convertEntryTime(epochIndex uint16, hopTime int64) int64 {
 	return hopTime
 }
 
-// countEntries sums the samplers of direction, from the first mark after the latest restart of a first hop. The result has no
+// countEntries sums the samplers of direction, from the first mark after the latest restart of a first or last hop. The result has no
 // marks if an origin has one connection, whose flow counters cover it. The flow has had packets since activeTime.
 func (s *summarizer) countEntries(direction pb.Direction, activeTime int64) entryCounts {
 	samplers := s.listSamplerEntries(direction, activeTime)
-	total, restartTime, hasMigrated := entryCounts{start: fact.DistantFuture, end: fact.DistantPast}, fact.DistantPast, false
+	total, restartTime, hasMigrated := entryCounts{start: fact.DistantFuture, end: fact.DistantPast}, s.findResumeTime(direction), false
 	for _, sampler := range samplers {
 		if total.end = max(total.end, sampler.end); sampler.markCount > 0 {
 			total.start = min(total.start, sampler.start)
@@ -134,6 +136,9 @@ func (s *summarizer) countEntries(direction pb.Direction, activeTime int64) entr
 	for _, sampler := range samplers {
 		share := measureShareAfter(sampler.start, sampler.end, total.start)
 		total.packetCount += share*sampler.packetCount + measureShareAfter(sampler.openTime, sampler.start, total.start)*sampler.earlierCount
+		if share < 1 {
+			total.estimatedCount += share * sampler.packetCount
+		}
 		total.markCount, total.markedConnectionCount = total.markCount+share*sampler.markCount, total.markedConnectionCount+share*sampler.markedConnectionCount
 		// Gateways and backends open and close one by one, and the delivery counters include their packets throughout.
 		if openDuration := sampler.end - sampler.openTime; sampler.hasSiblings && !hasMigrated && total.start <= total.end {
@@ -142,6 +147,29 @@ func (s *summarizer) countEntries(direction pb.Direction, activeTime int64) entr
 		}
 	}
 	return total
+}
+
+// findResumeTime returns when the first mark of direction entered that was delivered after the last undelivered one, or after
+// a restart of its last hop. The premises about restarts and unarmed hops judge the time before.
+func (s *summarizer) findResumeTime(direction pb.Direction) int64 {
+	resumeTime, isInterrupted, epochIndexes := fact.DistantPast, false, map[string]uint16{}
+	for packetID, grant := range s.listPackets {
+		records := s.packets[packetID]
+		if s.getOrigin(grant).GetDirection() != direction || fact.IsPathSearch(grant) || s.log.traits[records[0].eventIndex].getHopIndex() != 0 {
+			continue
+		}
+		delivery := s.findDelivery(packetID)
+		if delivery == nil {
+			isInterrupted = true
+			continue
+		}
+		switchID := s.getLoggingSwitchID(delivery)
+		if earlierIndex, found := epochIndexes[switchID]; isInterrupted || (found && earlierIndex != delivery.epochIndex) {
+			resumeTime = max(resumeTime, s.convertEntryTime(records[0].epochIndex, records[0].time))
+		}
+		isInterrupted, epochIndexes[switchID] = false, delivery.epochIndex
+	}
+	return resumeTime
 }
 
 // measureShareAfter returns the part of the time from start to end that is not before minTime.

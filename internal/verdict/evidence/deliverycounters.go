@@ -58,14 +58,10 @@ func (s *summarizer) listCountedPorts(direction pb.Direction, entry *entryCounts
 		if s.getOrigin(grant).GetDirection() != direction || s.log.traits[records[0].eventIndex].getHopIndex() != 0 || entryTime < entry.start {
 			continue
 		}
-		// A second delivery is of a copy, whose counter would hide as many lost packets.
-		index := slices.IndexFunc(records, func(held record) bool {
-			return s.log.traits[held.eventIndex].isDelivery && s.log.traits[held.eventIndex].fragmentOffset == 0 && !held.isAtOtherPort
-		})
-		if index < 0 {
+		held := s.findDelivery(packetID)
+		if held == nil {
 			continue
 		}
-		held := &records[index]
 		leave := leaveKey{uint16(grant.GetOriginIndex()), held.epochIndex, held.eventIndex, held.flowIndex}
 		key, found := keys[leave]
 		if !found {
@@ -82,6 +78,17 @@ func (s *summarizer) listCountedPorts(direction pb.Direction, entry *entryCounts
 		slices.SortStableFunc(port.marks, func(left, right markedDelivery) int { return cmp.Compare(left.entryTime, right.entryTime) })
 	}
 	return ports
+}
+
+// findDelivery returns the first delivery of packetID, or nil. A second one is of a copy, whose counter would hide as many lost packets.
+func (s *summarizer) findDelivery(packetID int) *record {
+	records := s.packets[packetID]
+	for index := range records {
+		if traits := s.log.traits[records[index].eventIndex]; traits.isDelivery && traits.fragmentOffset == 0 && !records[index].isAtOtherPort {
+			return &records[index]
+		}
+	}
+	return nil
 }
 
 func (s *summarizer) computeDeliveryKey(leave leaveKey) deliveryKey {

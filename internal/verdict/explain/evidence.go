@@ -122,6 +122,7 @@ var markCheckWording = map[pb.MarkCheck]string{
 	pb.MarkCheck_claim_incomplete:        "nothing: the receiver's records of compact marks do not cover them",
 	pb.MarkCheck_sender_awaited:          "nothing yet: an equal packet arrived, and the sender has not reported whether it sent another",
 	pb.MarkCheck_arrival_unattributed:    "nothing: an equal packet arrived, and may be another one",
+	pb.MarkCheck_arrival_surplus:         "nothing: more equal packets arrived with the compact mark than were sent with it",
 	pb.MarkCheck_arrival_stalled:         "nothing: an equal packet waited in the receiver for so long that it may be another one",
 	pb.MarkCheck_arrival_after_restart:   "nothing: an equal packet arrived late and just after a restart, and may be of another trace",
 	pb.MarkCheck_marks_stripped:          "packets arrive without their marks",

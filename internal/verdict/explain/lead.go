@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/curiocloud/hoptrace/internal/verdict/fact"
+	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -243,6 +244,8 @@ func (w wording) locateCause(group packetGroup) string {
 		return "Not proven: counters miss most " + cmp.Or(formatCountedLocation(cause), wholePathLocation) + "."
 	case cause.GetReason() == pb.InconclusiveReason_no_traffic:
 		return w.locateNoTraffic(cause)
+	case cause.GetDetail() == proof.FalseMarksDetail:
+		return "Not known: unmarked packets may have reached " + cause.GetSwitchId() + " with a false mark."
 	case cause.GetExitPort() != "":
 		return "Not known: " + describeOtherExit(group.result, cause) + "."
 	case w.findUnlistedPeer(group.result, cause).IsValid():

@@ -7,6 +7,7 @@ import (
 
 	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	"github.com/curiocloud/hoptrace/internal/verdict/proof"
+	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -99,6 +100,9 @@ func (w wording) describeReason(cause *pb.Uncertainty) string {
 		}
 		return text + ", so the packets may have been delivered"
 	case pb.InconclusiveReason_mark_unverified:
+		if cause.GetDetail() == proof.FalseMarksDetail {
+			return "the marked packets cannot be told from unmarked ones at " + hop
+		}
 		return "packets vanished" + prefixIfSet(" on the way to ", cause.GetSwitchId()) + " before a counter could tell lost packets from lost marks"
 	case pb.InconclusiveReason_cancelled:
 		return "the trace was cancelled before its sample was complete and proven" + prefixIfSet(" at ", cause.GetSwitchId())
@@ -227,6 +231,10 @@ func (w wording) suggestForUncertainty(result *pb.DirectionResult, cause *pb.Unc
 				": a tunnel that cannot carry it, no MTU headroom, or a middlebox.",
 		}
 	case pb.InconclusiveReason_mark_unverified:
+		if cause.GetDetail() == proof.FalseMarksDetail {
+			return advice{owner: underlayTeam, text: fmt.Sprintf("Find the device on the way to %s that duplicates packets or sets their outer TTL to between %d and %d.",
+				hop, mark.MinCompactTTL, mark.CompactTTL)}
+		}
 		return advice{
 			supportTeam, "Rerun the trace with a larger packet cap while the flow is busy" + prefixIfSet(", to test the link to ", cause.GetSwitchId()) + ".",
 			fmt.Sprintf("To tell lost packets from lost marks%s, rerun the trace with a larger %s and a longer %s while the flow is busy%s.",

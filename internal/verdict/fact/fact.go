@@ -74,6 +74,8 @@ const (
 	RestartedEarlier
 	// TunnelUnwatched: the hooks of the switch may not have seen packets as their sender sent them.
 	TunnelUnwatched
+	// FalseMarks: more equal packets reached the switch with the compact mark than were sent with it.
+	FalseMarks
 )
 
 // Fact is a statement about one switch for an interval.

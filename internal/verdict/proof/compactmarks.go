@@ -13,6 +13,9 @@ const UnreadCompactMarkDetail = "its agent does not read the compact mark"
 // EarlierRestartDetail is the detail of packets whose arrivals a restart before the trace has put in doubt.
 const EarlierRestartDetail = "a late packet with the compact mark may be of another trace"
 
+// FalseMarksDetail is the detail of packets whose arrivals cannot be told from those of equal unmarked ones.
+const FalseMarksDetail = "more equal packets arrived with the compact mark than were sent with it"
+
 const stalledArrivalDetail = "packets with the compact mark waited in it for so long that they may be of another trace"
 
 // A receiver logs a packet with the compact mark only if the trace's claim covers it.
@@ -33,6 +36,8 @@ var flowClaimed = premise[packetQuestion]{"FlowClaimed", pb.InconclusiveReason_r
 // An equal packet that arrived with the compact mark, and was attributed to no leave, may be one of these.
 var arrivalsAttributed = premise[packetQuestion]{"ArrivalsAttributed", pb.InconclusiveReason_records_incomplete, func(q *packetQuestion) fact.Result {
 	switch check := q.last.GetMarkCheck(); {
+	case check == pb.MarkCheck_arrival_surplus:
+		return q.receiver.Fail(q.getLinkFact(fact.FalseMarks, q.receiver, q.receiver))
 	case check == pb.MarkCheck_arrival_stalled:
 		return q.receiver.Fail(q.getLinkFact(fact.Stalled, q.receiver, q.receiver))
 	case check == pb.MarkCheck_arrival_after_restart:

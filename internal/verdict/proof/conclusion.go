@@ -49,6 +49,7 @@ var reasonsByCause = map[fact.Kind]pb.InconclusiveReason{
 	fact.CorruptMarks:      pb.InconclusiveReason_mark_lost,
 	fact.MarkRemoved:       pb.InconclusiveReason_mark_lost,
 	fact.MarksStripped:     pb.InconclusiveReason_mark_lost,
+	fact.FalseMarks:        pb.InconclusiveReason_mark_unverified,
 	fact.CompactMarkUnread: pb.InconclusiveReason_mark_lost,
 	fact.RestartedEarlier:  pb.InconclusiveReason_hop_restarted,
 	fact.SlowLink:          pb.InconclusiveReason_transit_bound_exceeded,

@@ -71,6 +71,7 @@ type linkFactKey struct {
 var senderDetails = map[fact.Kind]string{
 	fact.CopiesDiverged: DivergedCopiesDetail, fact.FloodUnreported: UnreportedFloodDetail, fact.ProbesUnsupported: UnsupportedProbesDetail,
 	fact.CompactMarkUnread: UnreadCompactMarkDetail, fact.Stalled: stalledArrivalDetail, fact.RestartedEarlier: EarlierRestartDetail,
+	fact.FalseMarks: FalseMarksDetail,
 }
 
 // getLinkFact returns one fact for all packets that lost their mark from sender to receiver. kind is fact.MarkRemoved or

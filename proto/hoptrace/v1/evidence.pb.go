@@ -117,6 +117,8 @@ const (
 	MarkCheck_arrival_stalled MarkCheck = 135
 	// The same, because an agent on its way had just restarted, and its predecessor may have marked it for another trace.
 	MarkCheck_arrival_after_restart MarkCheck = 136
+	// More equal packets arrived with the compact mark than left with it, so an arrival may be an unmarked packet with a false one.
+	MarkCheck_arrival_surplus MarkCheck = 137
 )
 
 // Enum value maps for MarkCheck.
@@ -139,6 +141,7 @@ var (
 		134: "arrival_unattributed",
 		135: "arrival_stalled",
 		136: "arrival_after_restart",
+		137: "arrival_surplus",
 	}
 	MarkCheck_value = map[string]int32{
 		"marks_unchecked":         0,
@@ -158,6 +161,7 @@ var (
 		"arrival_unattributed":    134,
 		"arrival_stalled":         135,
 		"arrival_after_restart":   136,
+		"arrival_surplus":         137,
 	}
 )
 
@@ -2913,7 +2917,7 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"path_scope\x10\x03\x12\x0e\n" +
 	"\n" +
-	"span_scope\x10\x04*\x9b\x03\n" +
+	"span_scope\x10\x04*\xb1\x03\n" +
 	"\tMarkCheck\x12\x13\n" +
 	"\x0fmarks_unchecked\x10\x00\x12\x12\n" +
 	"\x0ecounts_balance\x10\x01\x12\x13\n" +
@@ -2931,7 +2935,8 @@ const file_hoptrace_v1_evidence_proto_rawDesc = "" +
 	"\x0esender_awaited\x10\x85\x01\x12\x19\n" +
 	"\x14arrival_unattributed\x10\x86\x01\x12\x14\n" +
 	"\x0farrival_stalled\x10\x87\x01\x12\x1a\n" +
-	"\x15arrival_after_restart\x10\x88\x01*\xee\x01\n" +
+	"\x15arrival_after_restart\x10\x88\x01\x12\x14\n" +
+	"\x0farrival_surplus\x10\x89\x01*\xee\x01\n" +
 	"\bEndCause\x12\x19\n" +
 	"\x15end_cause_unspecified\x10\x00\x12\x13\n" +
 	"\x0fsample_complete\x10\x01\x12\x0e\n" +
