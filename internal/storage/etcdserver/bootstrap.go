@@ -86,7 +86,7 @@ func findRequestedCluster(seen observation) (requested map[string]string, err er
 	}
 	seen.self.InitialCluster = seen.initialCluster
 	for _, member := range append([]report{seen.self}, seen.peers...) {
-		if !member.IsBootstrapRequested || len(member.InitialCluster) == 0 {
+		if _, isInitial := member.InitialCluster[member.Name]; !member.IsBootstrapRequested || !isInitial {
 			continue
 		}
 		if requested != nil && !maps.Equal(requested, member.InitialCluster) {
