@@ -1,0 +1,1 @@
+../../leads/lib/taps.py
