@@ -23,12 +23,13 @@ func visitSegments(entry FingerprintEntry, visit func(value uint32)) {
 func (s *ringScan) listFingerprints(query *scannedQuery, offloaded FingerprintRings) {
 	query.result = &pb.FingerprintAnswer{QueryId: query.id}
 	expectedKey, connectionKey, listed := computeLinkKey(query.tunnelEnd, &query.tuple), fingerprint.ComputeConnectionKey(&query.tuple), &query.result.Fingerprints
-	s.readRing(offloaded, func(linkKey uint32, entry FingerprintEntry) {
+	completeSince := s.readRing(offloaded, func(linkKey uint32, entry FingerprintEntry) {
 		if linkKey == expectedKey && entry.ConnectionKey == connectionKey && entry.Time <= query.end && len(*listed) < MaxListedFingerprintCount {
 			visitSegments(entry, func(value uint32) { *listed = append(*listed, value) })
 		}
 	})
 	*listed = (*listed)[:min(len(*listed), MaxListedFingerprintCount)]
+	s.setCompleteSince(query, completeSince)
 }
 
 // matchFingerprints sets the result of query.

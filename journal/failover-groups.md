@@ -64,3 +64,18 @@ So the Linux and Open vSwitch agents got echoes too. A UDP echo alone would take
 the member by ICMP, and the holder by ICMP and then UDP, so that a filter on ICMP gives no period.
 
 Left open: a link that loses every packet of every flow loses the echoes too, which the lab's faults, being for one flow, do not show.
+
+## Format 6: no standby is excused
+
+Independent tests named a healthy link in three ways, each through an exemption.
+
+| exemption | replaced by |
+|---|---|
+| Only the plan's origins and hints had groups | Collectors get each switch's `failover_group` with its address, and add the group of any switch that packets are sent to. A lookup for each trace was rejected: it adds a round trip through a controller, and a state in which the group is unknown. |
+| A member that is another hop of the path was skipped | It must be armed, with complete arrivals. |
+| A period of echoes bridged any time without an answer | The period lists those times, and excludes no standby for a packet in them. Ending the period instead would need 4 s of consecutive answers, which a link that loses 20% each way gives 3% of the time; two answers around the packet come 41% of the time. Both figures are computed, not measured. |
+
+The argument above that an unlisted standby cannot be found assumed that nobody asks the underlay. The sender now sends an echo to the address once marks vanish, and a switch that answers
+there forms a group with the receiver. The argument still holds for a standby that answers no echo, or has given the address back by then.
+
+Left open: groups of over 4 switches still keep no fingerprints before a loss and get no echoes for a dead member. Neither was attempted.

@@ -10,4 +10,4 @@ Asking every switch of the fleet would let one unreachable switch keep every lin
 
 **What the verdict claims.** Only what was observed: "sent by A, not seen by B within 5 s", with that time in `LossSite.arrival_timeout`. The next step names loss, a long delay and B's tunnel address.
 
-**Tests.** `TestVerdictOnAVerySlowLinkStatesOnlyWhatWasObserved`, and `TestLosslessLinkIsNeverNamed`, which is expected to fail.
+**Tests.** `TestVerdictOnAVerySlowLinkStatesOnlyWhatWasObserved`, and `TestLosslessLinkIsNeverNamed`, which was expected to fail until [unlisted-standby-blames-link](unlisted-standby-blames-link.md).

@@ -11,31 +11,36 @@ import (
 
 // linkDeficit sums the runs of a link's flow counters.
 type linkDeficit struct {
-	// crossedFlowIndexes has the connections with an anchor.
-	crossedFlowIndexes map[uint16]bool
 	// enclosedCount is the vanished marks between two anchors.
 	enclosedCount int64
 	// hasDeficit is set if some run misses at least half as many packets as marks have vanished in it. isBalanced is set if none misses any.
 	hasDeficit, isBalanced bool
 }
 
-// doubtUncountedLoss withdraws the proofs by fingerprint of a link whose counters should miss packets and do not: marks have vanished
-// between two anchors, or only on connections that no mark has crossed, as if those took another path.
+// doubtUncountedLoss withdraws the proofs by fingerprint of a link whose counters cover vanished marks and miss too few packets, or
+// whose receiver got packets that the sender did not send.
 func (s *summarizer) doubtUncountedLoss(link *suspectLink) {
-	if link.hasCheck(pb.MarkCheck_nothing_arrived) || !slices.ContainsFunc(link.vanished, func(mark passage) bool { return mark.from.isProvenLost() }) {
+	mayBeLost := func(mark passage) bool {
+		return mark.from.isProvenLost() || mark.from.getMarkCheck() == pb.MarkCheck_fingerprint_awaited
+	}
+	if link.hasCheck(pb.MarkCheck_nothing_arrived) || !slices.ContainsFunc(link.vanished, mayBeLost) {
 		return
 	}
 	counted := s.measureLinkDeficit(link)
-	// No counter has a later fragment, or a packet from before the first anchor of its connection.
-	isUncountable := counted.enclosedCount == 0 && slices.ContainsFunc(link.vanished, func(mark passage) bool {
-		return counted.crossedFlowIndexes[mark.from.flowIndex] || s.log.traits[mark.from.eventIndex].fragmentOffset != 0
-	})
-	if len(counted.crossedFlowIndexes) == 0 || isUncountable || counted.hasDeficit || s.missesUnmarkedAfterAnchor(link) || s.missesUnmarkedByRequest(link) {
+	if counted.hasDeficit || s.missesUnmarkedAfterAnchor(link) || s.missesUnmarkedByRequest(link) {
 		return
 	}
 	check := pb.MarkCheck_marks_unchecked
 	if counted.isBalanced && counted.enclosedCount >= minMarkedLossCount {
 		check = pb.MarkCheck_marks_stripped
+	}
+	if counted.enclosedCount == 0 {
+		switch s.checkAlteredArrivals(link) {
+		case listingsUnknown, arrivalsUnaltered:
+			return
+		case listingsAwaited:
+			check = pb.MarkCheck_fingerprint_awaited
+		}
 	}
 	for _, mark := range link.vanished {
 		if mark.from.isProvenLost() {
@@ -45,14 +50,14 @@ func (s *summarizer) doubtUncountedLoss(link *suspectLink) {
 }
 
 func (s *summarizer) measureLinkDeficit(link *suspectLink) linkDeficit {
-	counted := linkDeficit{isBalanced: true, crossedFlowIndexes: map[uint16]bool{}}
+	counted := linkDeficit{isBalanced: true}
 	for number, passages := range s.passages {
 		if !slices.ContainsFunc(passages, func(mark passage) bool { return s.isOnLink(mark.from, link) }) || s.getDirection(passages[0].packetID) != link.direction {
 			continue
 		}
 		for _, run := range s.listCopyRuns(uint16(number)) {
 			enclosedCount := countVanished(run.passages[:run.lastIndex+1])
-			counted.crossedFlowIndexes[run.passages[0].from.flowIndex], counted.enclosedCount = true, counted.enclosedCount+enclosedCount
+			counted.enclosedCount += enclosedCount
 			// Duplicates in other intervals lower the deficit of the whole run.
 			deficit := max(run.deficit, sumEnclosingDeficits(&run))
 			counted.hasDeficit = counted.hasDeficit || (deficit > 0 && 2*deficit >= enclosedCount)

@@ -183,7 +183,7 @@ func (l *Log) Seal(evidence *pb.Evidence) *pb.Evidence {
 			watermark.Counters, watermark.FlowReadings, watermark.CorruptMarksSince, watermark.ReadTime = nil, nil, nil, 0
 			watermark.HopReadings = nil
 			watermark.FingerprintAnswers, watermark.RequiresKeys = nil, false
-			if len(sealed.GetSentTunnels()) == 0 {
+			if len(sealed.GetSentTunnels())+len(sealed.GetUnmarkedLosses()) == 0 {
 				watermark.Reception = nil
 			}
 			watermark.CorruptMarks = slices.DeleteFunc(watermark.CorruptMarks, func(span *pb.CorruptMarks) bool { return !usedHashes[span.GetFlowHash()] })

@@ -67,12 +67,28 @@ func (q *packetQuestion) checkTunnelWatched(epoch *fact.Epoch) fact.Result {
 	return fact.Result{}
 }
 
+// checkListedPacketsWatched is checkTunnelWatched for unmarked packets in transit. Marks before and after them have crossed the link,
+// so it suffices that nothing changed at epoch in between.
+func (q *unmarkedQuestion) checkListedPacketsWatched(epoch *fact.Epoch, transit fact.Interval) fact.Result {
+	reception := epoch.GetWatermark().GetReception()
+	hasOutage := epoch.Hop == q.getReceiver().Hop && slices.ContainsFunc(reception.GetOutages(), func(outage *pb.ReceptionOutage) bool {
+		return getOutageInterval(epoch, outage).MayOverlap(transit)
+	})
+	knewSender := reception == nil || slices.ContainsFunc(reception.GetSenders(), func(sender *pb.WatchedSender) bool {
+		return sender.GetPeer() == q.epoch.GetSwitchId() && epoch.NewTime(sender.GetSince()).Precedes(transit.Start)
+	})
+	return q.require(!q.Applies(fact.ReceptionStated) || (!epoch.Hop.GetIsReceptionUnknown() && !hasOutage && knewSender))
+}
+
+func getOutageInterval(epoch *fact.Epoch, outage *pb.ReceptionOutage) fact.Interval {
+	return fact.Interval{Start: epoch.NewTime(outage.GetInterval().GetStart()), End: epoch.NewTime(outage.GetInterval().GetEnd())}
+}
+
 // findOutage returns an outage of epoch that may have kept the packets of tunnel from its hooks, or nil.
 func (q *packetQuestion) findOutage(epoch *fact.Epoch, tunnel *pb.SentTunnel) *pb.ReceptionOutage {
 	for _, outage := range epoch.GetWatermark().GetReception().GetOutages() {
-		interval := fact.Interval{Start: epoch.NewTime(outage.GetInterval().GetStart()), End: epoch.NewTime(outage.GetInterval().GetEnd())}
 		mayHaveAddress := len(outage.GetAddresses()) == 0 || tunnel.GetDestinationAddress() == "" || slices.Contains(outage.GetAddresses(), tunnel.GetDestinationAddress())
-		if mayHaveAddress && interval.MayOverlap(q.transit) {
+		if mayHaveAddress && getOutageInterval(epoch, outage).MayOverlap(q.transit) {
 			return outage
 		}
 	}

@@ -179,5 +179,8 @@ func (q *unmarkedQuestion) checkMatched(hop *fact.Hop) fact.Result {
 	}) {
 		return hop.Fail(nil)
 	}
+	if result := q.checkListedPacketsWatched(armed.Epoch, transit); result.State != fact.Holds {
+		return result
+	}
 	return q.CheckArrivalsComplete(armed.Epoch, transit)
 }

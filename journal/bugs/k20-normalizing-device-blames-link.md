@@ -1,0 +1,13 @@
+# A firewall that changed the TTL and the identification named a healthy link
+
+**Found by** an independent, model-run test that followed a lead from the code.
+
+**How it showed.** 23 of 66 marks were called lost, beside counts of 748 packets at both ends.
+
+**Cause.** The fingerprint has the identification, and the counts were consulted only if no later mark had crossed.
+
+**Fix.** Where flow counters cover the vanished marks, they must miss packets. The verdict is `mark_lost`. See [the design](../reception.md).
+
+**Test.** `leads/k20-normalizing-device-blames-link`.
+
+**Cost.** 2 of 1,141 `dropped` verdicts in 1,000 simulated schedules, together with the other changes of that time.
