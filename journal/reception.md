@@ -32,6 +32,9 @@ The counts are a second witness. The first version asked for a deficit on every 
 The last two rows include the other changes of format 6 up to then. The first version lost links that drop only later fragments or the first marks, and failed three existing tests. It also called
 one lost mark stripped because the counts balanced by chance, so that reason now needs 12.
 
+The second version still asked for a deficit where marks vanished only on connections that none had crossed. The cell `udp/loss-5` of `vxlan-matrix` then gave `mark_unverified`: each query has its own port, so
+only the requested counters cover it, and their readings are too far apart to show 5%. Such marks are now judged by an exact observation: both ends list the connection's fingerprints, and an arrival that the sender did not send shows the device.
+
 ## Not covered
 
 An interface that is down for less than `--refresh-interval` can go unnoticed. Another program on the underlay that runs before the agent's can drop packets unseen. The link's counts still take a lone first fragment for an arrival.

@@ -6,8 +6,8 @@
 
 **Cause.** The fingerprint has the identification, and the counts were consulted only if no later mark had crossed.
 
-**Fix.** Where flow counters cover the vanished marks, they must miss packets. The verdict is `mark_lost`. See [the design](../reception.md).
+**Fix.** Where flow counters cover the vanished marks, they must miss packets. Elsewhere the receiver must have no packet of the connection that the sender did not send. The verdict is `mark_lost`. See [the design](../reception.md).
 
-**Test.** `leads/k20-normalizing-device-blames-link`.
+**Test.** `leads/k20-normalizing-device-blames-link` and `leads/normalized-short-connections-blame-link`.
 
 **Cost.** 2 of 1,141 `dropped` verdicts in 1,000 simulated schedules, together with the other changes of that time.

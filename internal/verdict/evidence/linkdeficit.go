@@ -40,6 +40,8 @@ func (s *summarizer) doubtUncountedLoss(link *suspectLink) {
 			return
 		case listingsAwaited:
 			check = pb.MarkCheck_fingerprint_awaited
+		case arrivalsAltered:
+			check = pb.MarkCheck_marks_stripped
 		}
 	}
 	for _, mark := range link.vanished {
