@@ -78,4 +78,6 @@ Independent tests named a healthy link in three ways, each through an exemption.
 The argument above that an unlisted standby cannot be found assumed that nobody asks the underlay. The sender now sends an echo to the address once marks vanish, and a switch that answers
 there forms a group with the receiver. The argument still holds for a standby that answers no echo, or has given the address back by then.
 
-Left open: groups of over 4 switches still keep no fingerprints before a loss and get no echoes for a dead member. Neither was attempted.
+Echoes were limited to groups of 4 with the standbys' rings, although they cost nothing until a member is unreachable. They now serve any group.
+
+Left open, and not attempted: groups of over 4 switches still keep no fingerprints before a loss.

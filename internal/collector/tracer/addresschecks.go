@@ -15,9 +15,13 @@ import (
 // holderCheckTimeout is the time that the first echo of checkAddressHolders gets for its round trip.
 const holderCheckTimeout = 200 * time.Millisecond
 
+// maxAddressCheckCount bounds the checks of checkAddresses at one sender. An agent takes twice as many, so those of checkAddressHolders fit too.
+// A member without a check withholds the link, as one does that runs.
+const maxAddressCheckCount = 16
+
 // checkAddresses asks each sender to check the addresses that an unreachable switch may hold.
 func (k *linkWatcher) checkAddresses() {
-	if !k.standbyRings.isNeeded || k.phase != marking {
+	if len(k.plan.GetFailoverGroups()) == 0 || k.phase != marking {
 		return
 	}
 	for _, silent := range k.sessions {
@@ -25,7 +29,7 @@ func (k *linkWatcher) checkAddresses() {
 			continue
 		}
 		for _, group := range k.plan.GetFailoverGroups() {
-			if isWatchedGroup(group) && slices.Contains(group.GetSwitchIds(), silent.switchID) {
+			if slices.Contains(group.GetSwitchIds(), silent.switchID) {
 				k.checkGroupAddresses(group, silent.switchID)
 			}
 		}
@@ -75,7 +79,7 @@ func (k *linkWatcher) checkGroupAddresses(group *pb.FailoverGroup, silentID stri
 			isRequested := slices.ContainsFunc(sender.addressChecks, func(check *pb.AddressCheck) bool {
 				return check.GetPeer() == peer && check.GetSilentSwitchId() == silentID
 			})
-			if sender.status.GetSendsEchoes() && !isRequested && slices.Contains(group.GetSwitchIds(), peer) {
+			if sender.status.GetSendsEchoes() && !isRequested && len(sender.addressChecks) < maxAddressCheckCount && slices.Contains(group.GetSwitchIds(), peer) {
 				sender.addressChecks = append(sender.addressChecks, &pb.AddressCheck{Peer: peer, SilentSwitchId: silentID})
 			}
 		}
@@ -107,7 +111,7 @@ func (k *linkWatcher) isSilentOnUnderlay(s *session) bool {
 	isSilence := func(period *pb.AddressPeriod) bool {
 		return period.GetSilentSwitchId() == s.switchID && time.Duration(period.GetEnd()-period.GetStart()) >= fact.MinEchoSilence
 	}
-	return k.standbyRings.isNeeded && s.state == pb.ArmState_unreachable && k.hasSession(func(sender *session) bool {
+	return len(k.plan.GetFailoverGroups()) > 0 && s.state == pb.ArmState_unreachable && k.hasSession(func(sender *session) bool {
 		return slices.ContainsFunc(sender.epoch.Watermark().GetAddressPeriods(), isSilence)
 	})
 }
