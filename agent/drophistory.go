@@ -37,13 +37,15 @@ type DroppedPackets struct {
 	Count uint64
 	// IsOverflow is set if the datapath knows only Count, and perhaps Drop.Reason, because a table of its own was full.
 	IsOverflow bool
+	// IsSenderUnknown is set if they may have come from a port although FromPort is empty. The other ports then have a gap.
+	IsSenderUnknown bool
 }
 
 type dropKey struct {
-	fromPort, toPort, ruleID, ruleGroup, detail string
-	reason                                      pb.DropReason
-	queue                                       pb.Queue
-	isRuleUnknown, isDefaultDeny, isOverflow    bool
+	fromPort, toPort, ruleID, ruleGroup, detail               string
+	reason                                                    pb.DropReason
+	queue                                                     pb.Queue
+	isRuleUnknown, isDefaultDeny, isOverflow, isSenderUnknown bool
 }
 
 func (k *dropKey) listTexts() [5]*string {
@@ -103,6 +105,9 @@ type dropHistory struct {
 	portChanges      []portChange
 	portChangesSince time.Duration
 	unwatchedSpans   []timeSpan
+	// portGaps is complete from portGapsSince on.
+	portGaps      []portGap
+	portGapsSince time.Duration
 	// userSpaceDropsSince is valid if hasUserSpaceDrops is set.
 	hasUserSpaceDrops   bool
 	userSpaceDropsSince time.Duration
@@ -122,6 +127,7 @@ func (a *Agent) CountDrops(dropped *DroppedPackets) {
 	key := dropKey{
 		fromPort: dropped.FromPort, toPort: dropped.ToPort, ruleID: drop.RuleID, ruleGroup: drop.RuleGroup, detail: drop.Detail,
 		reason: drop.Reason, queue: drop.Queue, isRuleUnknown: drop.IsRuleUnknown, isDefaultDeny: drop.IsDefaultDeny,
+		isSenderUnknown: dropped.IsSenderUnknown,
 	}
 	if dropped.IsOverflow {
 		key = dropKey{reason: drop.Reason, isOverflow: true}

@@ -56,6 +56,7 @@ func (a *Agent) reportDrops(query *pb.DropQuery) *pb.DropReport {
 		r.firstShownMinute = max(r.firstShownMinute, firstOwnMinute)
 		r.addGap(timeSpan{h.startTime, h.getMinuteStart(firstOwnMinute)}, pb.DropGapCause_gap_before_tenant)
 	}
+	r.addDeclaredGaps()
 	minutes := append(slices.Clone(h.closedMinutes), h.readOpenMinute())
 	h.mutex.RUnlock()
 	r.addSeries(slices.DeleteFunc(minutes, func(minute dropMinute) bool {
@@ -120,7 +121,7 @@ func (r *dropReport) addSeries(minutes []dropMinute) {
 				if totals[cell.series] += cell.count; totals[cell.series] == cell.count {
 					ranked = append(ranked, cell.series)
 				}
-			} else if key.fromPort == "" && key.toPort == "" {
+			} else if key.fromPort == "" && (key.toPort == "" || key.isSenderUnknown) {
 				hasUnattributedDrops = true
 			}
 		}

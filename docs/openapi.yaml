@@ -1199,6 +1199,8 @@ components:
         - gap_unsupported
         - gap_user_space_drops
         - gap_before_tenant
+        - gap_unproven_drops
+        - gap_port_down
       description: DropGapCause says why the counts of a period are unknown, or too low.
     hoptrace.v1.DropHistory:
       type: object

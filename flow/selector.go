@@ -26,7 +26,8 @@ type Selector struct {
 func (s Selector) HasPorts() bool { return s.IsAnyProtocol || s.Protocol.HasPorts() }
 
 // OmitsLinkTraffic reports whether s leaves out multicast, broadcast and IPv6 link-local destinations. A switch may answer
-// or discard such packets as part of its work, as in neighbor discovery.
+// or discard such packets as part of its work, as in neighbor discovery. The broadcast of a subnet shows only in its
+// Ethernet address, so a datapath omits it although Matches cannot.
 func (s *Selector) OmitsLinkTraffic() bool { return s.IsAnyProtocol && s.Destination.Bits() == 0 }
 
 // isLinkDestination depends only on the first byte of address, so that a datapath can do the same.

@@ -2,6 +2,8 @@ package linux
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,6 +19,8 @@ const (
 	dropCollectionInterval = time.Second
 	// Counts that have waited in the kernel for over maxDropDelay may be in the wrong minute, so their period is unknown.
 	maxDropDelay = 5 * time.Second
+	// maxLinkEventDelay is how late the kernel may report the loss of a carrier.
+	maxLinkEventDelay = time.Second
 )
 
 // dropCollector passes the kernel's drop counts to the agent's drop history.
@@ -27,6 +31,9 @@ type dropCollector struct {
 	view    *hostView
 	time    time.Duration
 	warning warning
+	links   linkStates
+	// hasStaleRelations is set if the counter lacks some relations of view.
+	hasStaleRelations bool
 	// refusalCount is the part of connectionFailures.refusalCount that precedes the last collection, or that a count has explained.
 	refusalCount uint64
 }
@@ -40,16 +47,14 @@ func (d *datapath) hasOpenVSwitch() bool { return d.config.usesOVN || hasKernelD
 
 // startDropHistory sets the fields of config for the drop history, unless the kernel cannot give one.
 func (d *datapath) startDropHistory(ctx context.Context, config *agent.Config) error {
-	counter, err := d.hooks.LoadDropCounter(func(name string) bool {
-		_, isProven := dropReasons[name]
-		return isProven
-	})
+	counter, err := d.hooks.LoadDropCounter(mayBeSwitchReason)
 	if err != nil || d.hidesSwitchDrops() {
 		return err
 	}
 	d.drops.counter, d.drops.view, d.drops.time = counter, d.view.Load(), d.clock.Now()
 	config.CountsDrops, config.CollectDrops = true, func(tracer *agent.Agent) { d.collectDrops(ctx, tracer) }
-	return counter.Attach()
+	_, err = d.drops.links.listDownLinks()
+	return errors.Join(err, counter.SetRelations(d.drops.view.listDropRelations()), counter.Attach())
 }
 
 func (d *datapath) runDropCollections(ctx context.Context) error {
@@ -70,20 +75,20 @@ func (d *datapath) collectDrops(ctx context.Context, tracer *agent.Agent) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	startTime, view, hasDrops := d.clock.Now(), d.view.Load(), false
-	causes := map[hooks.DropKey]*agent.Drop{}
+	causes, tables := map[hooks.DropKey]*agent.DroppedPackets{}, &addressTables{}
 	startFailures, _ := readConnectionFailures()
 	unclassifiedCount, err := c.counter.Collect(func(key *hooks.DropKey, example *hooks.Event) {
-		drop, isKnown := causes[*key]
+		cause, isKnown := causes[*key]
 		if !isKnown {
-			drop = d.findCountedCause(ctx, key, example)
-			causes[*key] = drop
+			cause = d.describeCountedDrops(ctx, tracer, *key, example, view, tables)
+			causes[*key] = cause
 		}
-		if drop == nil {
+		if cause == nil {
 			return
 		}
-		dropped := agent.DroppedPackets{Drop: *drop, Count: example.Count}
+		dropped := *cause
+		dropped.Count = example.Count
 		c.confirmFullTable(&dropped)
-		dropped.FromPort, dropped.ToPort = d.findDropPorts(key, example, c.view, view)
 		if example.Version != 0 && example.HasOtherHeader == 0 && example.FragmentOffset == 0 {
 			dropped.Flow = example.Get(0)
 		}
@@ -91,6 +96,10 @@ func (d *datapath) collectDrops(ctx context.Context, tracer *agent.Agent) {
 		tracer.CountDrops(&dropped)
 	})
 	tracer.CountDrops(&agent.DroppedPackets{Count: unclassifiedCount, IsOverflow: true})
+	if err = errors.Join(err, c.declareDownPorts(tracer, view)); view != c.view || c.hasStaleRelations {
+		relationError := c.counter.SetRelations(view.listDropRelations())
+		err, c.hasStaleRelations = errors.Join(err, relationError), relationError != nil
+	}
 	c.warning.report(ctx, d.logger, "the drop history has a gap", err)
 	if err != nil || d.hidesSwitchDrops() || ((hasDrops || unclassifiedCount > 0) && d.clock.Now()-c.time > maxDropDelay) {
 		tracer.DeclareUncountedDrops(c.time)
@@ -103,6 +112,59 @@ func (d *datapath) collectDrops(ctx context.Context, tracer *agent.Agent) {
 		tracer.NotePortChanges(true, view.listPortsNotIn(c.view)...)
 	}
 	c.view, c.time, c.refusalCount = view, startTime, startFailures.refusalCount
+}
+
+// describeCountedDrops returns the cause and the ports of the packets of key. It returns nil unless they are a tenant's and are proven
+// to be lost, and declares a gap if they may be.
+func (d *datapath) describeCountedDrops(ctx context.Context, tracer *agent.Agent, key hooks.DropKey, example *hooks.Event, view *hostView, tables *addressTables) *agent.DroppedPackets {
+	name := d.hooks.GetReasonName(example.Reason)
+	_, isProven := dropReasons[name]
+	drop := &agent.Drop{}
+	if name == reassemblyTimeoutReason && example.HasOtherHeader != 0 {
+		// The drop comes long after the packet's visit has ended, so only the history has it.
+		drop, isProven = &agent.Drop{Reason: pb.DropReason_tunnel_error, Detail: "the fragments of tunnel packets were not reassembled, because some did not arrive"}, true
+	} else if isProven {
+		if drop = d.findCountedCause(ctx, &key, example); drop == nil {
+			return nil
+		}
+	}
+	mayBeCopy, isSenderKnown := tables.mayBeCopy(view, &key), true
+	if key.IsRedirectedAtEgress != 0 && view.isIFB[key.InterfaceIndex] {
+		// The packet has the interface that redirected it in place of the one that received it.
+		key.InputIndex, key.InterfaceIndex = 0, key.InputIndex
+	} else if view.uppers[key.InputIndex] != nil {
+		key.InputIndex, isSenderKnown = tables.findSender(view, &key)
+		hasRole := func(index uint32) bool { return view.interfaces[index] != nil }
+		if isSenderKnown && view.uppers[key.InputIndex] == nil && view.uppers[key.RouteIndex] == nil &&
+			!slices.ContainsFunc([]uint32{key.InputIndex, key.InterfaceIndex, key.RouteIndex}, hasRole) {
+			// The packet is from a member of the bridge that is no port.
+			return nil
+		}
+	}
+	dropped := &agent.DroppedPackets{Drop: *drop, IsSenderUnknown: !isSenderKnown}
+	if dropped.FromPort, dropped.ToPort = d.findDropPorts(&key, example, d.drops.view, view); isProven && !mayBeCopy {
+		return dropped
+	}
+	names := []string{"", dropped.FromPort, dropped.ToPort}
+	if !isSenderKnown || (dropped.FromPort+dropped.ToPort == "" && name != noTargetReason) {
+		names = []string{agent.AllPorts}
+	}
+	tracer.DeclareDropGap(pb.DropGapCause_gap_unproven_drops, d.drops.time, names...)
+	return nil
+}
+
+// declareDownPorts gives a gap to each port that has been down since the last collection. A bridge floods the packets for such a port, and
+// a router has no route to it, so no drop has that port.
+func (c *dropCollector) declareDownPorts(tracer *agent.Agent, view *hostView) error {
+	wasDown, err := c.links.listDownLinks()
+	var names []string
+	for index := range wasDown {
+		if view.isPort(index) {
+			names = append(names, view.interfaces[index].Name)
+		}
+	}
+	tracer.DeclareDropGap(pb.DropGapCause_gap_port_down, c.time-maxLinkEventDelay, names...)
+	return err
 }
 
 // confirmFullTable leaves dropped the reason connection_table_full only if the table has refused as many packets. A rule before
@@ -156,7 +218,7 @@ func (d *datapath) findDropPorts(key *hooks.DropKey, example *hooks.Event, views
 	return findName(inputIndex), findName(outputIndex, key.RouteIndex, views[len(views)-1].findOVNPort(ovn.ParseOutputPort(key.Network, key.FirstOption)))
 }
 
-// findCountedCause is findCause for the packets of key, which have no visit and so no rule. It returns nil if they were only copies.
+// findCountedCause is findCause for the packets of key, which have no visit and so no rule. It returns nil if they are proven to be only copies.
 func (d *datapath) findCountedCause(ctx context.Context, key *hooks.DropKey, example *hooks.Event) *agent.Drop {
 	name, held := d.hooks.GetReasonName(example.Reason), &heldDrop{Event: *example, packet: agent.Packet{Flow: example.Get(0)}}
 	switch {

@@ -29,11 +29,12 @@ type linkLayout struct {
 	// externalBridge, unless it is nil, has the external port. ownAddresses are those of the tunnels and bridges.
 	externalBridge *bridgeLayout
 	ownAddresses   map[hardwareAddress]bool
+	dropLayout
 }
 
 // bridgeLayout is a Linux bridge.
 type bridgeLayout struct {
-	index                   int
+	index, memberCount      int
 	hasTunnel, filtersVLANs bool
 	// downIndexes are the ports among its members that are down or have no carrier.
 	downIndexes []uint32
@@ -51,6 +52,7 @@ func listBridges(links []netlink.Link, described topology, tunnelInterfaces []st
 		attributes := link.Attrs()
 		if bridge := byIndex[attributes.MasterIndex]; bridge != nil {
 			byMember[uint32(attributes.Index)] = bridge
+			bridge.memberCount++
 			bridge.hasTunnel = bridge.hasTunnel || isOverlayTunnel(link, links, described) || slices.Contains(tunnelInterfaces, attributes.Name)
 			if _, isPort := described.ports[attributes.Name]; isPort && attributes.Flags&net.FlagRunning == 0 {
 				bridge.downIndexes = append(bridge.downIndexes, uint32(attributes.Index))
@@ -122,6 +124,10 @@ func describeLinks(links []netlink.Link, described topology, tunnelInterfaces []
 	layout := linkLayout{isInternal: map[uint32]bool{}, lowerIndexes: map[uint32][]uint32{}, sendsVXLAN: map[uint32]bool{}}
 	layout.bridges, layout.isMirrorTunnel = listBridges(links, described, tunnelInterfaces), map[uint32]bool{}
 	layout.ownAddresses = map[hardwareAddress]bool{}
+	layout.dropLayout = describeDropLayout(links, func(link netlink.Link) bool {
+		_, isPort := described.ports[link.Attrs().Name]
+		return isPort || isOverlayTunnel(link, links, described) || slices.Contains(tunnelInterfaces, link.Attrs().Name)
+	})
 	for _, link := range links {
 		attributes := link.Attrs()
 		if port, isPort := described.ports[attributes.Name]; isPort {

@@ -41,6 +41,10 @@ const (
 	DropGapCause_gap_user_space_drops DropGapCause = 6
 	// The caller is limited to tenants, and the inventory did not yet give the NIC to its tenant.
 	DropGapCause_gap_before_tenant DropGapCause = 7
+	// The switch discarded packets that may not have been lost, such as flooded or mirrored copies. They are not in the counts.
+	DropGapCause_gap_unproven_drops DropGapCause = 8
+	// The port was down or had no carrier. A switch sends the packets for such a port elsewhere, or drops them without knowing it.
+	DropGapCause_gap_port_down DropGapCause = 9
 )
 
 // Enum value maps for DropGapCause.
@@ -54,6 +58,8 @@ var (
 		5: "gap_unsupported",
 		6: "gap_user_space_drops",
 		7: "gap_before_tenant",
+		8: "gap_unproven_drops",
+		9: "gap_port_down",
 	}
 	DropGapCause_value = map[string]int32{
 		"drop_gap_cause_unspecified": 0,
@@ -64,6 +70,8 @@ var (
 		"gap_unsupported":            5,
 		"gap_user_space_drops":       6,
 		"gap_before_tenant":          7,
+		"gap_unproven_drops":         8,
+		"gap_port_down":              9,
 	}
 )
 
@@ -732,7 +740,7 @@ const file_hoptrace_v1_drops_proto_rawDesc = "" +
 	"\n" +
 	"start_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
 	"\bend_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\x12/\n" +
-	"\x05cause\x18\x03 \x01(\x0e2\x19.hoptrace.v1.DropGapCauseR\x05cause*\xcf\x01\n" +
+	"\x05cause\x18\x03 \x01(\x0e2\x19.hoptrace.v1.DropGapCauseR\x05cause*\xfa\x01\n" +
 	"\fDropGapCause\x12\x1e\n" +
 	"\x1adrop_gap_cause_unspecified\x10\x00\x12\x13\n" +
 	"\x0fgap_not_watched\x10\x01\x12\x13\n" +
@@ -741,7 +749,9 @@ const file_hoptrace_v1_drops_proto_rawDesc = "" +
 	"\x0fgap_unreachable\x10\x04\x12\x13\n" +
 	"\x0fgap_unsupported\x10\x05\x12\x18\n" +
 	"\x14gap_user_space_drops\x10\x06\x12\x15\n" +
-	"\x11gap_before_tenant\x10\aB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"\x11gap_before_tenant\x10\a\x12\x16\n" +
+	"\x12gap_unproven_drops\x10\b\x12\x11\n" +
+	"\rgap_port_down\x10\tB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_drops_proto_rawDescOnce sync.Once

@@ -150,6 +150,8 @@ func (a assembler) countOnTunnel(event bpf.Memory) {
 				key := bpf.Declare[Point](a.Builder)
 				a.Copy(key, event.Field("Point"))
 				a.Copy(key.Field("Tuple"), a.getGlobal("PrefixMasks").Element(maskIndex))
+				// Deliveries are compared with the count of a sampler.
+				a.JumpIf(next, bpf.All(event.Field("PortIndex").IsNot(0), omitsLinkTraffic(event, key.Field("Tuple"))))
 				a.setMaskedTuple(key, event, key.Field("Tuple"))
 				a.Set(key.Field("MaskNumber"), maskIndex.Plus(1))
 				a.AddAtomically(bpf.Lookup[uint64](a.Builder, a.tables.tunnelCounters, key, next), event.Field("SegmentCount"))

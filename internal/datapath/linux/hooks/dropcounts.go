@@ -29,6 +29,10 @@ type DropKey struct {
 	// Network and FirstOption are those of the tunnel header of a packet from a Tunnel, while it has that metadata.
 	Network     uint32
 	FirstOption [8]byte
+	// HardwareAddresses are those of the frame, as in Event, if an interface of SetRelations or one without a role is involved.
+	HardwareAddresses [12]byte
+	// IsRedirectedAtEgress is 1 if a tc action at the egress of an interface has redirected the packet.
+	IsRedirectedAtEgress uint32
 	// The other fields have what selects the cause of the example.
 	reason                    uint32
 	routeError                uint16
@@ -37,8 +41,20 @@ type DropKey struct {
 	isBuffer, isTunnelPacket  uint8
 }
 
-// dropLayout has offsets in struct sk_buff, dst_entry and metadata_dst.
-type dropLayout struct{ etherType, routeDevice, tunnelID, tunnelOptionsSize, tunnelOptions int }
+// dropLayout has offsets in struct sk_buff, skb_shared_info, dst_entry and metadata_dst.
+type dropLayout struct{ etherType, next, chain, routeDevice, tunnelID, tunnelOptionsSize, tunnelOptions int }
+
+// Relation is how an interface is connected to the ports and the tunnels.
+type Relation uint32
+
+// The relations.
+const (
+	// BridgeMember is a member of a Linux bridge.
+	BridgeMember Relation = iota + 1
+	// UpperInterface has no role, and receives the packets of a port or a tunnel, as a bridge with a gateway's address or a VRF does.
+	// The kernel then forgets the interface by which they came.
+	UpperInterface
+)
 
 // DropCounter counts the IP packets of the ports and the tunnels that the kernel drops, marked or not. Its program runs only
 // at kfree_skb. It is not safe for concurrent use.
@@ -47,17 +63,21 @@ type DropCounter struct {
 	program *ebpf.Program
 	// counts has an Event for each DropKey: that of its first packet, with the Count of all. A key has the value of generations.
 	counts, reasons, generations, overflows *ebpf.Map
-	generation                              uint32
-	reportedMissCount                       uint64
+	// relations has the Relation of each interface that has one, and storedRelations mirrors it.
+	relations         *ebpf.Map
+	storedRelations   map[uint32]Relation
+	generation        uint32
+	reportedMissCount uint64
 }
 
 // LoadDropCounter returns a counter of the drops for whose reason's name isCounted holds. It is closed with h.
 func (h *Hooks) LoadDropCounter(isCounted func(name string) bool) (_ *DropCounter, err error) {
-	c := &DropCounter{hooks: h}
+	c := &DropCounter{hooks: h, storedRelations: map[uint32]Relation{}}
 	const maxReasonCount, maxSubsystemReason = 512, 32
 	for table, spec := range map[**ebpf.Map]*ebpf.MapSpec{
 		&c.counts:      describeTable[DropKey, Event]("drop_counts", ebpf.Hash, maxDropKeyCount, 0),
 		&c.reasons:     describeTable[uint32, uint32]("drop_reasons", ebpf.Hash, maxReasonCount, 0),
+		&c.relations:   describeTable[uint32, Relation]("drop_links", ebpf.Hash, 2*maxInterfaceCount, unix.BPF_F_NO_PREALLOC),
 		&c.generations: describeTable[uint32, uint32]("drop_epoch", ebpf.Array, 1, 0),
 		&c.overflows:   describeTable[uint32, uint64]("drop_excess", ebpf.Array, 1, 0),
 	} {
@@ -88,6 +108,27 @@ func (h *Hooks) LoadDropCounter(isCounted func(name string) bool) (_ *DropCounte
 	}
 	h.closers = append(h.closers, c.program)
 	return c, nil
+}
+
+// SetRelations replaces the relations, by interface index.
+func (c *DropCounter) SetRelations(relations map[uint32]Relation) error {
+	for index := range c.storedRelations {
+		if relations[index] == 0 {
+			if err := c.relations.Delete(index); err != nil {
+				return fmt.Errorf("delete the relation of interface %d: %w", index, err)
+			}
+			delete(c.storedRelations, index)
+		}
+	}
+	for index, relation := range relations {
+		if c.storedRelations[index] != relation {
+			if err := c.relations.Put(index, relation); err != nil {
+				return fmt.Errorf("store the relation of interface %d: %w", index, err)
+			}
+			c.storedRelations[index] = relation
+		}
+	}
+	return nil
 }
 
 // Attach starts the counting.
@@ -149,8 +190,14 @@ func (c *DropCounter) build(a assembler) {
 		a.Set(key.Field("InterfaceIndex"), bpf.At[uint32](device, a.kernel.deviceIndex))
 		event := bpf.DeclareZero[Event](a.Builder)
 		a.parseDroppedPacket(event, etherType.Is(unix.ETH_P_IP))
-		a.requireTenantPacket(key, event, done)
+		a.requireLostPacket(event, key.Field("reason"), done)
+		a.readHardwareAddresses(event)
+		// The copies of multicast and broadcast are dropped all the time.
+		a.JumpIf(done, isGroupPacket(event))
 		a.describeDrop(key, event, device)
+		c.requireTenantPacket(a, key, event, done)
+		c.addHardwareAddresses(a, key, event)
+		a.countFragments(event)
 		c.addToCount(a, key, event)
 	})
 	a.Return(0)
@@ -174,25 +221,67 @@ func (a assembler) parseDroppedPacket(event bpf.Memory, isIPv4 bpf.Condition) {
 	})
 }
 
-// requireTenantPacket jumps to other for the host's own traffic, and for multicast and broadcast, whose copies are dropped all the time.
-func (a assembler) requireTenantPacket(key, event bpf.Memory, other bpf.Label) {
-	const firstMulticastByte = 224
-	version, destination := event.Field("Version"), event.Field("Destination")
-	a.JumpIf(other, bpf.All(version.Is(4), bpf.Not(bpf.As[uint8](destination, 12).IsBelow(bpf.Constant(firstMulticastByte)))),
-		bpf.All(version.Is(6), bpf.As[uint8](destination, 0).Is(0xFF)))
-	isTunnelPacket := bpf.All(event.Field("Protocol").Is(unix.IPPROTO_UDP), getTunnelPort(a.getGlobals(), event.Field("DestinationPort")).Field("Link").IsNot(0))
+// readHardwareAddresses sets the HardwareAddresses of event, if the tracepoint's packet has an Ethernet header.
+func (a assembler) readHardwareAddresses(event bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		const ethernetHeaderSize = 14
+		offset, addresses := getBufferField[uint16](a.kernel.macHeader), event.Field("HardwareAddresses")
+		a.JumpIf(end, offset.Plus(ethernetHeaderSize).IsAbove(getBufferField[uint16](a.kernel.networkHeader)))
+		a.Run(asm.FnProbeReadKernel, addresses.Address(), bpf.Constant(addresses.Size()), a.readPointer(a.kernel.head).Add(offset))
+	})
+}
+
+// countFragments gives event the number of fragments from which connection tracking has reassembled the tracepoint's packet.
+func (a assembler) countFragments(event bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		// A datagram of 64 KiB has fewer fragments at the smallest MTU that IPv4 hosts must accept.
+		const maxFragmentCount = 128
+		buffer, k := getArgument(0).Value, a.kernel
+		a.JumpIf(end, event.Field("SegmentCount").IsNot(1), bpf.Not(a.hasFlag(buffer, k.flags.mayBeFragmented)))
+		fragment := a.readPointer(k.head)
+		a.Run(asm.FnProbeReadKernel, fragment.Address(), bpf.Constant(fragment.Size()), fragment.Add(getBufferField[uint32](k.end)).Plus(k.drops.chain))
+		a.Repeat(maxFragmentCount, func(index bpf.Value, last bpf.Label) {
+			a.JumpIf(last, fragment.Is(0))
+			a.Set(event.Field("SegmentCount"), index.Plus(2))
+			a.Set(fragment, readKernel[uint64](a, fragment, k.drops.next))
+		})
+	})
+	a.hideFromVerifier(event)
+}
+
+// requireTenantPacket jumps to other for the host's own traffic.
+func (c *DropCounter) requireTenantPacket(a assembler, key, event bpf.Memory, other bpf.Label) {
+	isTunnelPacket, isReceived := a.isTunnelPacket(event), key.Field("InputIndex").IsNot(0)
 	a.Block(func(accepted bpf.Label) {
-		for _, name := range []string{"InputIndex", "InterfaceIndex"} {
+		for _, name := range []string{"InputIndex", "InterfaceIndex", "RouteIndex"} {
 			a.Block(func(noRole bpf.Label) {
 				role := bpf.Lookup[uint32](a.Builder, a.tables.interfaces, key.Field(name), noRole)
 				// A packet that a tunnel interface has encapsulated still has that interface.
 				a.JumpIf(accepted, role.Is(int32(Port)), role.Is(int32(StackedPort)),
-					bpf.All(bpf.Any(role.Is(int32(Tunnel)), role.Is(int32(PlainTunnel))), bpf.Any(key.Field("InputIndex").IsNot(0), bpf.Not(isTunnelPacket))))
+					bpf.All(bpf.Any(role.Is(int32(Tunnel)), role.Is(int32(PlainTunnel))), bpf.Any(isReceived, bpf.Not(isTunnelPacket))))
+			})
+			a.Block(func(unrelated bpf.Label) {
+				a.JumpIf(accepted, bpf.All(bpf.Lookup[uint32](a.Builder, c.relations, key.Field(name), unrelated).Is(int32(UpperInterface)), isReceived, bpf.Not(isTunnelPacket)))
 			})
 		}
 		a.JumpIf(other, bpf.Not(isTunnelPacket))
 		a.Set(key.Field("isTunnelPacket"), bpf.Constant(1))
 		a.Set(event.Field("HasOtherHeader"), bpf.Constant(1))
+	})
+}
+
+// addHardwareAddresses sets the HardwareAddresses of key only where the agent reads them, because each pair takes an entry of the table.
+func (c *DropCounter) addHardwareAddresses(a assembler, key, event bpf.Memory) {
+	a.Block(func(end bpf.Label) {
+		a.Block(func(needed bpf.Label) {
+			input, current := key.Field("InputIndex"), key.Field("InterfaceIndex")
+			isListed := func(table *ebpf.Map, index bpf.Memory) bpf.Condition {
+				return a.Call(asm.FnMapLookupElem, bpf.Map(table), index.Address()).IsNot(0)
+			}
+			a.JumpIf(needed, isListed(c.relations, input), isListed(c.relations, current))
+			a.JumpIf(end, input.Is(0), isListed(a.tables.interfaces, current))
+		})
+		a.Copy(key.Field("HardwareAddresses"), event.Field("HardwareAddresses"))
 	})
 }
 
@@ -210,6 +299,11 @@ func (a assembler) describeDrop(key, event, device bpf.Memory) {
 	a.If(event.Field("Lifetime").IsBelow(bpf.Constant(2)), func() { a.Set(key.Field("isExpired"), bpf.Constant(1)) })
 	a.If(event.Field("Size").IsAbove(event.Field("MTU")), func() { a.Set(key.Field("exceedsMTU"), bpf.Constant(1)) })
 	a.If(event.Field("SegmentCount").IsAbove(bpf.Constant(1)), func() { a.Set(key.Field("isBuffer"), bpf.Constant(1)) })
+	a.Block(func(end bpf.Label) {
+		buffer, flags := getArgument(0).Value, &a.kernel.flags
+		a.JumpIf(end, bpf.Not(a.hasFlag(buffer, flags.isRedirected)), a.hasFlag(buffer, flags.isFromIngress))
+		a.Set(key.Field("IsRedirectedAtEgress"), bpf.Constant(1))
+	})
 	a.Block(func(end bpf.Label) {
 		const metadataFlag = 0x0080
 		k, route := &a.kernel.drops, a.readPointer(a.kernel.route)

@@ -117,6 +117,8 @@ func (a assembler) buildEgress(isUnderlay bool) {
 		a.countPackets(p, event, bpf.Context(), bpf.SocketBuffer("Length"), bpf.SocketBuffer("SegmentationSize"))
 		a.Set(event.Field("IsLeaving"), bpf.Constant(1))
 		a.copyPagedHeaders(p, event)
+		// An ifb returns a packet to the interface that has redirected it, and this program has then already seen it.
+		a.Block(func(bpf.Label) { a.JumpIf(done, a.hasFlag(bpf.Context(), a.kernel.flags.skipsClassification)) })
 		a.Block(func(unmarked bpf.Label) {
 			found := a.findOwnSlot(event, socketMark, unmarked)
 			a.hideFromVerifier(event)

@@ -28,6 +28,7 @@ type kernelLayout struct {
 	// These are offsets in struct skb_shared_info, net_device and net.
 	segmentationSize, segmentationType, segmentCount, deviceIndex, deviceState, deviceMTU, deviceNamespace, namespaceCookie int
 	drops                                                                                                                   dropLayout
+	flags                                                                                                                   bufferFlags
 	// reasonNames and subsystemNames are the enumerators of drop reasons without their prefixes. Their numbers change
 	// between versions.
 	reasonNames, subsystemNames map[uint32]string
@@ -68,9 +69,10 @@ func loadKernelLayout() (*kernelLayout, error) {
 		reasonNames:    listEnumerators(types, "skb_drop_reason", "SKB_DROP_REASON_"),
 		subsystemNames: listEnumerators(types, "skb_drop_reason_subsys", "SKB_DROP_REASON_SUBSYS_"),
 	}
+	k.flags, k.macHeader = findBufferFlags(findStruct("sk_buff").Members), findOffset("sk_buff", "mac_header")
 	tunnelInfo := findOffset("metadata_dst", "u")
 	k.drops = dropLayout{
-		etherType: findOffset("sk_buff", "protocol"), routeDevice: findOffset("dst_entry", "dev"),
+		etherType: findOffset("sk_buff", "protocol"), routeDevice: findOffset("dst_entry", "dev"), chain: findOffset("skb_shared_info", "frag_list"), next: findOffset("sk_buff", "next"),
 		tunnelID:          tunnelInfo + findOffset("ip_tunnel_info", "key") + findOffset("ip_tunnel_key", "tun_id"),
 		tunnelOptionsSize: tunnelInfo + findOffset("ip_tunnel_info", "options_len"), tunnelOptions: tunnelInfo + int(findStruct("ip_tunnel_info").Size),
 	}
@@ -81,7 +83,7 @@ func loadKernelLayout() (*kernelLayout, error) {
 	const segmentationStateOffset = 32
 	if state := new(btf.Struct); types.TypeByName("tc_skb_cb", &state) == nil {
 		if offset, _ := findMember(state.Members, "drop_reason"); offset == segmentationStateOffset {
-			k.macHeader, k.overwrittenReason = findOffset("sk_buff", "mac_header"), findOffset("sk_buff", "cb")+offset
+			k.overwrittenReason = findOffset("sk_buff", "cb") + offset
 		}
 	}
 	return k, err
@@ -115,6 +117,12 @@ func checkTunnelFlags(types *btf.Spec) error {
 
 // findMember returns the offset of the member with name in bytes. It searches anonymous structs and unions too.
 func findMember(members []btf.Member, name string) (offset int, found bool) {
+	bitOffset, found := findMemberBits(members, name)
+	return int(bitOffset.Bytes()), found
+}
+
+// findMemberBits is findMember in bits.
+func findMemberBits(members []btf.Member, name string) (offset btf.Bits, found bool) {
 	for _, member := range members {
 		var nested []btf.Member
 		switch composite := member.Type.(type) {
@@ -123,8 +131,8 @@ func findMember(members []btf.Member, name string) (offset int, found bool) {
 		case *btf.Union:
 			nested = composite.Members
 		}
-		if nestedOffset, found := findMember(nested, name); member.Name == name || (member.Name == "" && found) {
-			return int(member.Offset.Bytes()) + nestedOffset, true
+		if nestedOffset, found := findMemberBits(nested, name); member.Name == name || (member.Name == "" && found) {
+			return member.Offset + nestedOffset, true
 		}
 	}
 	return 0, false

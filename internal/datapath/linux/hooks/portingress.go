@@ -104,9 +104,8 @@ func omitsLinkTraffic(event, mask bpf.Memory) bpf.Condition {
 	getByte := func(tuple bpf.Memory, offset int) bpf.Memory {
 		return bpf.As[uint8](tuple.Field("Destination"), offset)
 	}
-	first := getByte(event, addressWordOffset)
 	return bpf.All(mask.Field("Protocol").Is(0), bpf.Any(
-		bpf.All(event.Field("Version").Is(4), getByte(mask, addressWordOffset).Is(0), bpf.Any(first.Mask(0xF0).Is(0xE0), first.Is(0xFF))),
+		bpf.All(event.Field("Version").Is(4), getByte(mask, addressWordOffset).Is(0), isGroupPacket(event)),
 		bpf.All(event.Field("Version").Is(6), getByte(mask, 0).Is(0), getByte(event, 0).Mask(0xFE).Is(0xFE))))
 }
 

@@ -50,6 +50,10 @@ func (e *Event) DescribeMarkedSegment() (size uint16, tcpFlags uint8) {
 
 func isTCPBuffer(event bpf.Memory) bpf.Condition { return event.Field("BufferPayloadSize").IsNot(0) }
 
+func hasTCPPayload(event bpf.Memory) bpf.Condition {
+	return bpf.All(event.Field("Protocol").Is(unix.IPPROTO_TCP), getSegmentPayloadSize(event).IsNot(0))
+}
+
 func getSegmentPayloadSize(event bpf.Memory) bpf.Value {
 	return event.Field("Size").Subtract(event.Field("HeaderSize"))
 }
@@ -59,20 +63,22 @@ func getSequenceDistance(earlier, later bpf.Memory) bpf.Value {
 	return later.Field("Sequence").BigEndian().Subtract(earlier.Field("Sequence").BigEndian()).Mask(math.MaxUint32)
 }
 
-// requireDistanceFromMark jumps to tooClose if a receiver could join a segment of event, a buffer from a port, with the last marked
+// requireDistanceFromMark jumps to tooClose if a receiver could join a segment of event, a packet from a port, with the last marked
 // packet of its flow.
 func (a assembler) requireDistanceFromMark(event bpf.Memory, tooClose bpf.Label) {
 	a.Block(func(end bpf.Label) {
-		a.JumpIf(end, bpf.Not(isTCPBuffer(event)))
+		a.JumpIf(end, bpf.Not(hasTCPPayload(event)))
 		counter := a.findFlowCounter(event, end)
 		a.JumpIf(tooClose, bpf.All(event.Field("Time").IsBelow(counter.Field("MarkTime").Add(bpf.Constant(maxMergeDelay))),
 			getSequenceDistance(counter.Field("MarkedPacket"), event).IsBelow(bpf.Constant(maxBufferSize))))
 	})
 }
 
-// noteMarkedPacket stores event, a marked packet from a port, for requireDistanceFromMark.
+// noteMarkedPacket stores event, a marked packet from a port, for requireDistanceFromMark. Receive offload appends nothing to a
+// segment with one of tcpLastSegmentFlags.
 func (a assembler) noteMarkedPacket(event bpf.Memory) {
 	a.Block(func(end bpf.Label) {
+		a.JumpIf(end, bpf.Not(hasTCPPayload(event)), bpf.All(bpf.Not(isTCPBuffer(event)), event.Field("TCPFlags").Mask(tcpLastSegmentFlags).IsNot(0)))
 		counter := a.findFlowCounter(event, end)
 		a.Set(counter.Field("MarkTime"), event.Field("Time"))
 		a.Copy(counter.Field("MarkedPacket"), event.Field("packetIdentity"))

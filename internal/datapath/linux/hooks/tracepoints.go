@@ -36,7 +36,7 @@ func (a assembler) newMemoryParser(start, size bpf.Value, failure bpf.Label) *pa
 }
 
 // readKernel returns a copy of the field at offset in the structure at pointer, which needs no type.
-func readKernel[Field uint16 | uint32 | uint64](a assembler, pointer interface{ Plus(int) bpf.Value }, offset int) bpf.Memory {
+func readKernel[Field uint8 | uint16 | uint32 | uint64](a assembler, pointer interface{ Plus(int) bpf.Value }, offset int) bpf.Memory {
 	field := bpf.Declare[Field](a.Builder)
 	a.Run(asm.FnProbeReadKernel, field.Address(), bpf.Constant(field.Size()), pointer.Plus(offset))
 	return field
@@ -301,6 +301,7 @@ func (a assembler) reportMarkedDrop(reason bpf.Memory) {
 		event := bpf.DeclareZero[Event](a.Builder)
 		found := a.findSlot(event, socketMark, done)
 		a.describeBuffer(event, found, getArgument(0), done)
+		a.requireLostPacket(event, reason, done)
 		a.Block(func(notInDriver bpf.Label) {
 			a.JumpIf(notInDriver, bpf.LookupNumber[transmission](a.Builder, a.tables.transmissions, bpf.Constant(plainTransmission), notInDriver).Field("Buffer").DiffersFrom(getArgument(0)))
 			a.Set(event.Field("IsInDriver"), bpf.Constant(1))

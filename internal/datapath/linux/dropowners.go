@@ -1,0 +1,180 @@
+package linux
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/internal/datapath/linux/hooks"
+)
+
+// A counted drop has no visit, so the layout of the host must show whose packet it was, and whether it was only a copy.
+
+// dropLayout is the part of linkLayout for the drop history.
+type dropLayout struct {
+	// uppers has, for each hooks.UpperInterface, the interfaces from which it can have a packet.
+	uppers map[uint32][]uint32
+	// addresses has the Ethernet address of each interface that has one, and isHostAddress all of them.
+	addresses     map[uint32]hardwareAddress
+	isHostAddress map[hardwareAddress]bool
+	// isLower is set for an interface that carries the frames of another, and isIFB for one that returns them to their interface.
+	isLower, isIFB map[uint32]bool
+}
+
+// describeDropLayout returns the layout of links. isOrigin holds for the ports and the tunnels.
+func describeDropLayout(links []netlink.Link, isOrigin func(netlink.Link) bool) dropLayout {
+	layout := dropLayout{
+		uppers: map[uint32][]uint32{}, addresses: map[uint32]hardwareAddress{}, isHostAddress: map[hardwareAddress]bool{},
+		isLower: map[uint32]bool{}, isIFB: map[uint32]bool{},
+	}
+	byIndex, origins, lowerIndexes := map[uint32]netlink.Link{}, map[uint32]bool{}, map[uint32][]uint32{}
+	for _, link := range links {
+		byIndex[uint32(link.Attrs().Index)] = link
+	}
+	for index, link := range byIndex {
+		attributes := link.Attrs()
+		if len(attributes.HardwareAddr) == len(hardwareAddress{}) {
+			address := hardwareAddress(attributes.HardwareAddr)
+			layout.addresses[index], layout.isHostAddress[address] = address, true
+		}
+		origins[index], layout.isIFB[index] = isOrigin(link), link.Type() == "ifb"
+		if masterIndex := uint32(attributes.MasterIndex); byIndex[masterIndex] != nil {
+			if layout.isLower[index] = true; byIndex[masterIndex].Type() != "openvswitch" {
+				lowerIndexes[masterIndex] = append(lowerIndexes[masterIndex], index)
+			}
+		}
+		if parentIndex := uint32(attributes.ParentIndex); attributes.NetNsID < 0 && slices.Contains([]string{"vlan", "macvlan", "ipvlan", "macsec"}, link.Type()) {
+			layout.isLower[parentIndex], lowerIndexes[index] = true, append(lowerIndexes[index], parentIndex)
+		}
+	}
+	// The kernel refuses cycles among upper and lower interfaces.
+	var listSenders func(index uint32) []uint32
+	listSenders = func(index uint32) (senders []uint32) {
+		if origins[index] || len(lowerIndexes[index]) == 0 {
+			return []uint32{index}
+		}
+		for _, lowerIndex := range lowerIndexes[index] {
+			senders = append(senders, listSenders(lowerIndex)...)
+		}
+		return senders
+	}
+	for index := range lowerIndexes {
+		if senders := listSenders(index); !origins[index] && slices.ContainsFunc(senders, func(sender uint32) bool { return origins[sender] }) {
+			layout.uppers[index] = slices.Compact(slices.Sorted(slices.Values(senders)))
+		}
+	}
+	return layout
+}
+
+func (v *hostView) listDropRelations() map[uint32]hooks.Relation {
+	relations := map[uint32]hooks.Relation{}
+	for index := range v.bridges {
+		relations[index] = hooks.BridgeMember
+	}
+	for index := range v.uppers {
+		if v.interfaces[index] == nil {
+			relations[index] = hooks.UpperInterface
+		}
+	}
+	return relations
+}
+
+// addressTables reads, for one collection, behind which interfaces Ethernet addresses are. An address has none if that fails.
+type addressTables struct {
+	// listed has the interfaces of each address, for each address family that has been listed.
+	listed map[int]map[hardwareAddress][]uint32
+}
+
+func (t *addressTables) listInterfaces(family int, address hardwareAddress) []uint32 {
+	if t.listed == nil {
+		t.listed = map[int]map[hardwareAddress][]uint32{}
+	}
+	if t.listed[family] == nil {
+		t.listed[family] = map[hardwareAddress][]uint32{}
+		entries, err := netlink.NeighList(0, family)
+		if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+			return nil
+		}
+		for _, entry := range entries {
+			if len(entry.HardwareAddr) == len(address) && (family != unix.AF_BRIDGE || entry.MasterIndex != 0) {
+				key := hardwareAddress(entry.HardwareAddr)
+				t.listed[family][key] = append(t.listed[family][key], uint32(entry.LinkIndex))
+			}
+		}
+	}
+	return t.listed[family][address]
+}
+
+// listMembers returns the members on which bridge has address. With VLANs it can have several.
+func (t *addressTables) listMembers(view *hostView, bridge *bridgeLayout, address hardwareAddress) []uint32 {
+	if bridge.filtersVLANs {
+		return slices.DeleteFunc(slices.Clone(t.listInterfaces(unix.AF_BRIDGE, address)), func(index uint32) bool { return view.bridges[index] != bridge })
+	}
+	if index, err := lookUpForwardingEntry(bridge.index, address); err == nil {
+		return []uint32{uint32(index)}
+	}
+	return nil
+}
+
+// findSender returns the interface by which the packets of key entered the host. It returns 0 and false if that is an unknown one
+// among several, of which one is a port.
+func (t *addressTables) findSender(view *hostView, key *hooks.DropKey) (index uint32, isKnown bool) {
+	senders, source := view.uppers[key.InputIndex], hardwareAddress(key.HardwareAddresses[6:])
+	switch {
+	case view.interfaces[key.InputIndex] != nil || !slices.ContainsFunc(senders, view.isPort):
+		return key.InputIndex, true
+	case len(senders) == 1:
+		return senders[0], true
+	case view.isHostAddress[source]:
+		// The host has routed the packet, and replaced its Ethernet header.
+		return 0, false
+	}
+	var found []uint32
+	isSearched := map[*bridgeLayout]bool{}
+	for _, sender := range senders {
+		if bridge := view.bridges[sender]; isSearched[bridge] {
+			continue
+		} else if isSearched[bridge] = true; bridge == nil {
+			found = append(found, t.listInterfaces(unix.AF_UNSPEC, source)...)
+		} else {
+			found = append(found, t.listMembers(view, bridge, source)...)
+		}
+	}
+	found = slices.DeleteFunc(found, func(index uint32) bool { return !slices.Contains(senders, index) })
+	if slices.Sort(found); len(slices.Compact(found)) != 1 {
+		return 0, false
+	}
+	return found[0], true
+}
+
+func (v *hostView) isPort(index uint32) bool {
+	return v.interfaces[index] != nil && v.interfaces[index].role.IsPort()
+}
+
+// mayBeCopy reports whether another copy of the packets of key may have reached their destination.
+func (t *addressTables) mayBeCopy(view *hostView, key *hooks.DropKey) bool {
+	destination, source := hardwareAddress(key.HardwareAddresses[:]), hardwareAddress(key.HardwareAddresses[6:])
+	input, current := key.InputIndex, key.InterfaceIndex
+	isFromVM := view.isPort(input) && view.interfaces[input].Name != agent.ExternalPortName
+	switch bridge := view.bridges[current]; {
+	case destination == hardwareAddress{}:
+		return false
+	case bridge == nil:
+		// The host gives a frame that it routes the address of the interface. A mirror leaves the frame as it is.
+		address, hasAddress := view.addresses[current]
+		return hasAddress && source != address && input != 0 && input != current && key.RouteIndex == 0 && view.interfaces[current] == nil &&
+			view.uppers[current] == nil && !view.isLower[current] && !view.isIFB[current]
+	case view.isHostAddress[destination]:
+		return false
+	case input == current:
+		// Another switch may have flooded a frame whose destination is not behind this bridge.
+		return !isFromVM && !slices.ContainsFunc(t.listMembers(view, bridge, destination), func(index uint32) bool { return index != input })
+	case isFromVM && view.bridges[input] == bridge && bridge.memberCount == 2:
+		return false
+	default:
+		return !slices.Contains(t.listMembers(view, bridge, destination), current)
+	}
+}
