@@ -87,6 +87,30 @@ func TestDropHistoryCountsByMinutePortAndRule(t *testing.T) {
 	}
 }
 
+func TestDeclaredDropGapsConcernOnlyTheirPorts(t *testing.T) {
+	f := newDropFixture(t)
+	declareAt := func(startSeconds, endSeconds int, cause pb.DropGapCause, names ...string) {
+		f.setSeconds(endSeconds)
+		f.DeclareDropGap(cause, dropClockOrigin+time.Duration(startSeconds)*time.Second, names...)
+	}
+	declareAt(10, 11, pb.DropGapCause_gap_port_down, presentPort, "vm-2/eth0")
+	declareAt(20, 21, pb.DropGapCause_gap_unproven_drops, "", "vm-2/eth0")
+	declareAt(30, 31, pb.DropGapCause_gap_port_down, presentPort)
+	declareAt(70, 71, pb.DropGapCause_gap_unproven_drops, agent.AllPorts)
+	f.setSeconds(130)
+	f.CountDrops(&agent.DroppedPackets{ToPort: "vm-2/eth0", Count: 5, IsSenderUnknown: true})
+	query := &pb.DropQuery{StartAge: int64(130 * time.Second)}
+	f.assertReport(t, query, "3 minutes from 0", ">vm-2/eth0  [2] [5]", "gap_unproven_drops 20 21", "gap_unproven_drops 70 71")
+	query.Port = presentPort
+	f.assertReport(t, query, "3 minutes from 0", "gap_port_down 10 31", "gap_unproven_drops 70 71", "gap_unattributed_drops 120 130")
+
+	// A gap that no longer fits leaves its period unknown.
+	for index := range 4096 {
+		declareAt(130, 130, pb.DropGapCause_gap_port_down, fmt.Sprint("vm-", index, "/eth1"))
+	}
+	f.assertReport(t, query, "3 minutes from 0", "gap_not_watched 0 71", "gap_unattributed_drops 120 130")
+}
+
 func TestDropHistoryOmitsEarlierAttachmentsOfAPort(t *testing.T) {
 	f := newDropFixture(t)
 	f.setSeconds(10)

@@ -329,17 +329,18 @@ func TestCompactMarkFollowsOneSegmentOfEachBuffer(t *testing.T) {
 
 func TestShaperThatSegmentsABufferDropsTheMarkedSegment(t *testing.T) {
 	for name, byteLimit := range map[string]int{"some segments fit": 3100, "no segment fits": 1000} {
-		t.Run(name+" at the port", func(t *testing.T) { checkShaperOutcomes(t, 1, "tap0", byteLimit) })
-		t.Run(name+" at the underlay", func(t *testing.T) { checkShaperOutcomes(t, 0, "eth0", byteLimit) })
+		// No timer sends a packet, because the rate is so high that the shaper only segments and drops. See also TestShapersThatQueue.
+		shaper := fmt.Sprint("rate 400gbit burst 1600 limit ", byteLimit)
+		t.Run(name+" at the port", func(t *testing.T) { checkShaperOutcomes(t, 1, "tap0", shaper, (*overlay).sendFirstWindow) })
+		t.Run(name+" at the underlay", func(t *testing.T) { checkShaperOutcomes(t, 0, "eth0", shaper, (*overlay).sendFirstWindow) })
 	}
 }
 
-// checkShaperOutcomes lets no timer send a packet. A kernel may skip the tracepoints' programs in an interrupt, and a marked packet
-// is then a gap. The shaper's rate is therefore so high that it only segments and drops.
-func checkShaperOutcomes(t *testing.T, hostIndex int, interfaceName string, byteLimit int) {
+// checkShaperOutcomes requires an outcome for each marked segment at a tbf with the parameters shaper.
+func checkShaperOutcomes(t *testing.T, hostIndex int, interfaceName, shaper string, sendWindow func(*overlay, testing.TB, net.Listener)) {
 	const markCount = 200
 	o := startOverlay(t, overlayConfig{})
-	runCommands(t, o.hosts[hostIndex].Namespace, fmt.Sprint("tc qdisc add dev ", interfaceName, " root tbf rate 400gbit burst 1600 limit ", byteLimit))
+	runCommands(t, o.hosts[hostIndex].Namespace, fmt.Sprint("tc qdisc add dev ", interfaceName, " root tbf ", shaper))
 	tuple := o.getFlow(flow.TCP)
 	tuple.SourcePort = 0
 	o.collectors[0].openSampler(tuple.Selector(), markCount, 200)
@@ -353,7 +354,7 @@ func checkShaperOutcomes(t *testing.T, hostIndex int, interfaceName string, byte
 	}))
 	defer listener.Close()
 	// Each new connection starts with a window that overflows the shaper.
-	o.sendUntilMarked(t, markCount, func() { o.sendFirstWindow(t, listener) })
+	o.sendUntilMarked(t, markCount, func() { sendWindow(o, t, listener) })
 	c := o.collectors[hostIndex]
 	dropCount := c.countMatchingRecords(pb.EventKind_error, func(logged record) bool { return logged.GetDrop().GetReason() == pb.DropReason_queue_full })
 	if leaveCount := c.countRecords(pb.EventKind_leave); dropCount == 0 || dropCount+leaveCount != markCount || c.gapCount > 0 {

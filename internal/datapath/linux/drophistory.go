@@ -128,10 +128,10 @@ func (d *datapath) describeCountedDrops(ctx context.Context, tracer *agent.Agent
 			return nil
 		}
 	}
-	mayBeCopy, isSenderKnown := tables.mayBeCopy(view, &key), true
+	mayBeCopy, isSenderKnown := tables.mayBeCopy(view, &key), !view.isIFB[key.InputIndex]
 	if key.IsRedirectedAtEgress != 0 && view.isIFB[key.InterfaceIndex] {
-		// The packet has the interface that redirected it in place of the one that received it.
-		key.InputIndex, key.InterfaceIndex = 0, key.InputIndex
+		// In an ifb, a packet has the interface that redirected it in place of the one that received it. Afterwards it has the ifb.
+		key.InputIndex, key.InterfaceIndex, isSenderKnown = 0, key.InputIndex, false
 	} else if view.uppers[key.InputIndex] != nil {
 		key.InputIndex, isSenderKnown = tables.findSender(view, &key)
 		hasRole := func(index uint32) bool { return view.interfaces[index] != nil }

@@ -16,6 +16,8 @@ func TestProgramsLoadOnEveryKernel(t *testing.T) {
 	if *isInMachine {
 		h, err := Load(Config{SocketMarkMask: 0xFFFF0000, RingBytes: 1 << 20, FingerprintCount: testFingerprintCount, ReportsUpcalls: true})
 		testrequire.NoError(t, err)
+		_, err = h.LoadDropCounter(func(string) bool { return true })
+		testrequire.NoError(t, err)
 		testrequire.NoError(t, h.Close())
 		return
 	}
