@@ -44,7 +44,7 @@ func (t *rateModel) listActiveGateways() []*origin {
 // getOriginRate returns the rate limit of the sampler of o.
 func (t *rateModel) getOriginRate(o *origin) float64 {
 	maxRate := cmp.Or(t.pacing.rates[o.GetDirection()], t.plan.GetMarksPerSecond())
-	return min(maxRate, t.getBudgetRate(), t.getMarkRate()*t.computeRateFactor(o)) * o.rateShare
+	return min(maxRate, cmp.Or(o.controlRate, maxRate), t.getBudgetRate(), t.getMarkRate()*t.computeRateFactor(o)) * o.rateShare
 }
 
 // measureMatchRate returns the packets that o has matched in a second, since its first.

@@ -1,7 +1,9 @@
 package tracer_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -40,5 +42,28 @@ func TestLinkThatDropsOnlyMarkedPacketsIsNeverNamed(t *testing.T) {
 				t.Errorf("sites = %v with %d unproven packets, expected no site and some", forward.GetLossSites(), forward.GetUnprovenCount())
 			}
 		})
+	}
+}
+
+// The rate limit exceeds the flow's rate, so only the collector can leave packets unmarked.
+func TestFullyMarkedFlowShowsWhetherTheLinkDropsOnlyMarks(t *testing.T) {
+	const maxMarkCount = 40
+	for _, packetInterval := range []time.Duration{200 * time.Millisecond, time.Second} {
+		for name, dropsOnlyMarks := range map[string]bool{"only marks": true, "all packets": false} {
+			t.Run(fmt.Sprint(name, " every ", packetInterval), func(t *testing.T) {
+				n := newNetwork(t, true)
+				n.packetInterval = packetInterval
+				if n.switches[2].losesOnLink = !dropsOnlyMarks; dropsOnlyMarks {
+					n.switches[2].dropsMark = func(int) bool { return true }
+				}
+				n.run()
+				forward := n.verdict.GetDirections()[0]
+				isNamed := len(forward.GetLossSites()) > 0
+				if isNamed == dropsOnlyMarks || forward.GetCause().GetIsCausedByTracing() != dropsOnlyMarks || (dropsOnlyMarks && n.markCount > maxMarkCount) {
+					t.Errorf("%d packets were marked, and the sites are %v and the cause {%v}; expected a site only for a dead link, and otherwise at most %d marks and mark_lost because of tracing",
+						n.markCount, forward.GetLossSites(), forward.GetCause(), maxMarkCount)
+				}
+			})
+		}
 	}
 }

@@ -53,6 +53,8 @@ type network struct {
 	omitsFailures bool
 	// flowEnd, unless it is 0, is when the traffic stops.
 	flowEnd time.Duration
+	// packetInterval, unless it is 0, replaces flowInterval.
+	packetInterval time.Duration
 
 	state       *pb.TraceState
 	version     int64
@@ -429,7 +431,7 @@ func (n *network) sendTraffic() {
 		n.forward(path, testTuple.Reverse())
 	}
 	if n.flowEnd == 0 || n.now < n.flowEnd {
-		n.AfterFunc(flowInterval, n.sendTraffic)
+		n.AfterFunc(cmp.Or(n.packetInterval, flowInterval), n.sendTraffic)
 	}
 }
 

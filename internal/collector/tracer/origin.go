@@ -46,6 +46,9 @@ type origin struct {
 	limit     markLimit
 	pause     marginPause
 	discovery discovery
+	control   controlPause
+	// controlRate, unless it is 0, bounds its marks a second.
+	controlRate float64
 }
 
 // originTable has the origins of a trace.

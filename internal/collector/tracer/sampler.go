@@ -143,7 +143,9 @@ func (c *samplerController) paceOrigins() {
 			l.isAcknowledged = true
 		}
 		c.updateMarginPause(o)
-		desired := c.chooseLimit(o, keepsProbes)
+		desired := min(c.chooseLimit(o, keepsProbes), c.chooseControlLimit(o))
+		c.readControlArrivals(o)
+		c.updateControlRate(o)
 		if c.budget.isHeld {
 			desired = min(desired, c.computeHeldLimit())
 		}

@@ -50,6 +50,8 @@ var timing = struct {
 	silentLinkDelay, counterReadInterval, shortSampleTime time.Duration
 	// If the deadline allows, a link on which nothing arrives is named only silentLinkTimeout after the transit bound.
 	silentLinkTimeout time.Duration
+	// A sampler waits for at most controlTimeout for the packets that it leaves unmarked as a control.
+	controlTimeout time.Duration
 
 	// Early ends. A loss must have lasted for lastingLossTime, and gone on within recentLossTime of the latest mark that
 	// can be proven lost. A sparse flow must have lost every packet for sparseLossTime.
@@ -119,7 +121,7 @@ var timing = struct {
 	idleReplyTime: time.Second, noTrafficNoticeDelay: 5 * time.Second,
 	grantLeadTime: time.Second, singleGrantTime: 4 * time.Second, hintTimeout: 250 * time.Millisecond, restartTimeout: 10 * time.Second,
 	silentLinkDelay: 300 * time.Millisecond, counterReadInterval: 300 * time.Millisecond, shortSampleTime: 2 * time.Second,
-	silentLinkTimeout: 6 * time.Second,
+	controlTimeout: 3 * time.Second, silentLinkTimeout: 6 * time.Second,
 
 	lastingLossTime: 5 * time.Second, recentLossTime: 3 * time.Second, sparseLossTime: 10 * time.Second, lossGapTime: 700 * time.Millisecond,
 	minRoundInterval: 1500 * time.Millisecond, lossPollInterval: time.Second, lossRiseTimeout: 2 * time.Second, deliveryCheckInterval: 500 * time.Millisecond,

@@ -13,7 +13,7 @@ import (
 // that it loses unmarked packets too.
 func (s *summarizer) doubtFinalLoss(link *suspectLink) {
 	hasRecovered := slices.ContainsFunc(link.vanished, func(mark passage) bool { return mark.packetID < link.lastCrossedID })
-	if hasRecovered || link.hasCheck(pb.MarkCheck_marks_stripped) || link.hasCheck(pb.MarkCheck_nothing_arrived) {
+	if hasRecovered || link.hasCheck(pb.MarkCheck_marks_stripped) || (link.hasCheck(pb.MarkCheck_nothing_arrived) && !s.carriesOnlyUnmarked(link)) {
 		return
 	}
 	if !slices.ContainsFunc(link.vanished, func(mark passage) bool { return mark.from.isProvenLost() }) ||
@@ -25,6 +25,29 @@ func (s *summarizer) doubtFinalLoss(link *suspectLink) {
 			mark.from.setMarkCheck(pb.MarkCheck_marks_unchecked)
 		}
 	}
+}
+
+// carriesOnlyUnmarked reports whether no mark has ever crossed link, and packets of the flow have arrived since the first was sent.
+// A receiver that counted nothing while every packet was marked then does not show a dead link.
+func (s *summarizer) carriesOnlyUnmarked(link *suspectLink) bool {
+	if link.lastCrossedID >= 0 || s.evidence.GetProbe() {
+		return false
+	}
+	first := link.vanished[0]
+	return slices.ContainsFunc(s.log.epochs, func(receiver *Epoch) bool {
+		if receiver.facts.GetSwitchId() != link.receiverID {
+			return false
+		}
+		var earlierCount int64
+		for _, point := range s.listRequestedCounts(receiver, link.senderID, false, s.getRequestedCounterID(first)) {
+			if point.earliest <= s.getLeaveTime(first.from) {
+				earlierCount = point.count
+			} else if point.count > earlierCount {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // missesUnmarkedAfterAnchor reports whether the receiver of link missed more packets of a connection than its marks, from
