@@ -1,0 +1,1 @@
+../../marking/lib/marks.py
