@@ -12,7 +12,8 @@ import (
 )
 
 // Replies are marked at the ports where forward packets are delivered. An agent that follows deliveries finds their
-// connections by itself, and needs one origin for a port. Any other gets one for each connection that was translated.
+// connections by itself, and needs one origin for a port. Any other gets one for each service, or for each
+// connection whose translated addresses other flows may share.
 const (
 	// maxReplyOriginCount bounds the origins of replies, and maxConnectionOriginCount those of them that have one tuple.
 	maxReplyOriginCount, maxConnectionOriginCount = 128, 16
@@ -51,7 +52,7 @@ func (t *traceProgress) followDeliveries(s *session, deliveries []*pb.Departure)
 		case t.canFollowDeliveries(s):
 			t.proposeReplyOrigin(t.buildFollower(s.switchID, delivery.GetPeer()))
 		default:
-			if candidate := buildReplyOrigin(o.Origin, s, delivery); candidate != nil {
+			if candidate := t.buildReplyOrigin(o.Origin, s, delivery); candidate != nil {
 				t.proposeReplyOrigin(candidate)
 			}
 		}
@@ -105,7 +106,7 @@ func (t *originTable) buildFollower(switchID, port string) *pb.Origin {
 }
 
 // buildReplyOrigin returns the origin for the reversed tuple of delivery, or nil if a message is malformed.
-func buildReplyOrigin(marker *pb.Origin, s *session, delivery *pb.Departure) *pb.Origin {
+func (t *traceContext) buildReplyOrigin(marker *pb.Origin, s *session, delivery *pb.Departure) *pb.Origin {
 	tuple, tupleErr := flow.TupleFromProto(delivery.GetFlow())
 	forward, selectorErr := flow.SelectorFromProto(marker.GetSelector())
 	if tupleErr != nil || selectorErr != nil {
@@ -120,8 +121,31 @@ func buildReplyOrigin(marker *pb.Origin, s *session, delivery *pb.Departure) *pb
 		if s.status.GetTracksRequests() {
 			echoIdentifier = 0
 		}
+	} else if !forward.IsExact() && tuple.Protocol.HasPorts() && t.hasOwnSource(forward, tuple) {
+		// An origin for one short connection would open after its last reply.
+		selector = widenToService(forward, tuple).Reverse()
 	}
 	return &pb.Origin{Direction: pb.Direction_reply, SwitchId: s.switchID, Port: delivery.GetPeer(), Selector: selector.Proto(), EchoIdentifier: echoIdentifier}
+}
+
+// hasOwnSource reports whether delivered, a packet of forward, has an address of the client as its source: the traced one, or a
+// public address of its NIC. Behind any other NAT address or a load balancer's, a wildcard would match other flows.
+func (t *traceContext) hasOwnSource(forward flow.Selector, delivered flow.Tuple) bool {
+	if !forward.Source.IsSingleIP() || !forward.Destination.Contains(delivered.Destination) || (forward.DestinationPort != 0 && forward.DestinationPort != delivered.DestinationPort) {
+		return false
+	}
+	return forward.Matches(&delivered) || (forward.SourcePort == 0 && slices.ContainsFunc(t.plan.GetDestinations(), func(client *pb.Destination) bool {
+		return client.GetDirection() == pb.Direction_reply && len(client.GetPorts()) == 1 && slices.Contains(client.GetPublicAddresses(), delivered.Source.String())
+	}))
+}
+
+// widenToService returns the connections of forward that have the addresses and the service of delivered.
+func widenToService(forward flow.Selector, delivered flow.Tuple) flow.Selector {
+	service := delivered.Selector().OmitClientPort()
+	if forward.SourcePort != 0 || forward.DestinationPort != 0 {
+		service.SourcePort, service.DestinationPort = forward.SourcePort, forward.DestinationPort
+	}
+	return service
 }
 
 // proposeReplyOrigin queues candidate for the store, or records that a limit leaves it out.

@@ -176,6 +176,8 @@ func (s *summarizer) excludeForeignReplies() {
 			origin.GetSelector().GetSourcePort() == 0 && origin.GetSelector().GetDestinationPort() == 0 && !own.services[netip.AddrPortFrom(first.Source, first.SourcePort)]
 		// Behind the compact mark, a hop may have followed a delivery of another trace's packet.
 		lacksOwnRequest := origin.GetFollowsDeliveries() && s.log.HasCompactRecords() && !own.hasClient(first)
+		// A wildcard for a public address also matches the other users of that address, which only its translation tells apart.
+		lacksRequest = lacksRequest || !origin.GetFollowsDeliveries() && proof.HasWildcard(origin.GetSelector()) && !own.hasClient(last)
 		if lacksRequest || lacksOwnRequest || isDecided && (hasOtherClient || hasOtherServer) {
 			excludedIDs = append(excludedIDs, packetID)
 		}

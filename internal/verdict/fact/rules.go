@@ -121,6 +121,10 @@ const (
 	DeliveryBalances
 	// SingleCountedLoss: One packet that the counts between two marks miss withholds no_loss.
 	SingleCountedLoss
+	// OverdueCounts: Complete counts that show a loss report the packets which are still missing after the last mark as lost or late.
+	OverdueCounts
+	// RepliesByOrigin: The replies that a wildcard's requests explain are estimated for each origin.
+	RepliesByOrigin
 )
 
 // formatRanges has the first and the last format of each rule.
@@ -178,6 +182,8 @@ var formatRanges = [...]struct{ first, last uint32 }{
 	FloodedEntries:   {6, FormatVersion},
 
 	DeliveryBalances:  {6, FormatVersion},
+	OverdueCounts:     {6, FormatVersion},
+	RepliesByOrigin:   {6, FormatVersion},
 	SingleCountedLoss: {6, FormatVersion},
 }
 

@@ -90,7 +90,22 @@ func (a *Analysis) SumCounts(sample *Sample) *pb.FlowCounts {
 	if a.mayHideCountedLoss(sample, counts, uncertainCount) || a.omitsPackets(sample, counts) {
 		counts.Coverage = pb.CountCoverage_counts_partial
 	}
+	// A verdict with a proven loss does not wait for the packets after the last mark, and complete counts may omit only a few.
+	if overdueCount := a.sumOverdueCounts(sample); a.Applies(fact.OverdueCounts) && counts.GetCoverage() == pb.CountCoverage_counts_complete &&
+		counts.GetMissingCount() > 0 && overdueCount > max(counts.GetEnteredCount()/omittedDivisor, fact.MinCountedLoss-1) {
+		counts.MissingCount, counts.LostOrLateCount = counts.GetMissingCount()+overdueCount, counts.GetLostOrLateCount()+overdueCount
+	}
 	return counts
+}
+
+// sumOverdueCounts returns the packets of sample's closed samplers that had not reached a last hop when that was read.
+func (a *Analysis) sumOverdueCounts(sample *Sample) (overdueCount uint64) {
+	for _, balance := range a.Evidence.GetBalances() {
+		if balance.GetDirection() == sample.Direction && balance.GetScope() == pb.CountScope_path_scope {
+			overdueCount += min(balance.GetOverdueCount(), balance.GetEnteredCount()-min(balance.GetEnteredCount(), balance.GetAnchoredCount()))
+		}
+	}
+	return overdueCount
 }
 
 // mayHideCountedLoss reports whether counts show too few missing packets to withhold no_loss, although there may be enough.

@@ -43,11 +43,34 @@ func (q *directionQuestion) estimateUnknownBackendShare() float64 {
 			watchedReplyCount, watchedRequestCount = watchedReplyCount+float64(report.GetMatchedCount()), watchedRequestCount+float64(report.GetWatchedRequestCount())
 		}
 	}
-	excessCount := returnedCount - requestCount*watchedReplyCount/max(1, watchedRequestCount)
+	repliesPerRequest := watchedReplyCount / max(1, watchedRequestCount)
+	if q.Applies(fact.RepliesByOrigin) {
+		repliesPerRequest = max(repliesPerRequest, q.estimateRepliesPerRequest())
+	}
+	excessCount := returnedCount - requestCount*repliesPerRequest
 	if excessCount < fact.MinCountedLoss || q.Evidence.Origins[0].GetFilter() != nil || !q.mayHaveUnknownBackends() {
 		return 0
 	}
 	return excessCount / returnedCount
+}
+
+// estimateRepliesPerRequest weighs the ratio of each origin by its share of the marked deliveries. A long connection is watched
+// throughout and a short one only if it is marked, so the sum of their counts favors the long ones.
+func (q *directionQuestion) estimateRepliesPerRequest() float64 {
+	deliveryCounts := q.Evidence.GetReplyCoverage().GetWatchedDeliveryCounts()
+	var expectedCount, totalCount float64
+	for _, origin := range q.sample.Origins {
+		var replyCount, requestCount uint64
+		for _, report := range origin.Reports {
+			replyCount += report.GetMatchedCount() + report.GetUnattributedCount()
+			requestCount += report.GetWatchedRequestCount() + report.GetUnwatchedRequestCount()
+		}
+		if index := slices.Index(q.Evidence.Origins, origin.Origin); index < len(deliveryCounts) {
+			deliveryCount := float64(deliveryCounts[index])
+			expectedCount, totalCount = expectedCount+deliveryCount*float64(replyCount)/float64(max(1, requestCount)), totalCount+deliveryCount
+		}
+	}
+	return expectedCount / max(1, totalCount)
 }
 
 // mayHaveUnknownBackends reports whether a request was delivered to an address that neither the plan nor the selector names.
