@@ -123,7 +123,7 @@ const (
 	SingleCountedLoss
 	// OverdueCounts: Complete counts that show a loss report the packets which are still missing after the last mark as lost or late.
 	OverdueCounts
-	// RepliesByOrigin: The replies that a wildcard's requests explain are estimated for each origin.
+	// RepliesByOrigin: Replies that an origin has counted are not from an unknown backend.
 	RepliesByOrigin
 )
 

@@ -43,34 +43,33 @@ func (q *directionQuestion) estimateUnknownBackendShare() float64 {
 			watchedReplyCount, watchedRequestCount = watchedReplyCount+float64(report.GetMatchedCount()), watchedRequestCount+float64(report.GetWatchedRequestCount())
 		}
 	}
-	repliesPerRequest := watchedReplyCount / max(1, watchedRequestCount)
+	excessCount := returnedCount - requestCount*watchedReplyCount/max(1, watchedRequestCount)
 	if q.Applies(fact.RepliesByOrigin) {
-		repliesPerRequest = max(repliesPerRequest, q.estimateRepliesPerRequest())
+		excessCount = min(excessCount, returnedCount-q.countKnownReplies())
 	}
-	excessCount := returnedCount - requestCount*repliesPerRequest
 	if excessCount < fact.MinCountedLoss || q.Evidence.Origins[0].GetFilter() != nil || !q.mayHaveUnknownBackends() {
 		return 0
 	}
 	return excessCount / returnedCount
 }
 
-// estimateRepliesPerRequest weighs the ratio of each origin by its share of the marked deliveries. A long connection is watched
-// throughout and a short one only if it is marked, so the sum of their counts favors the long ones.
-func (q *directionQuestion) estimateRepliesPerRequest() float64 {
-	deliveryCounts := q.Evidence.GetReplyCoverage().GetWatchedDeliveryCounts()
-	var expectedCount, totalCount float64
+// countKnownReplies returns the replies that entered at the ports of the origins, watched or not, for as long as the requests
+// were sampled. A long connection is watched throughout and a short one only if it is marked, so the ratio of the watched
+// connections alone favors the long ones.
+func (q *directionQuestion) countKnownReplies() (replyCount float64) {
+	const maxExtrapolationFactor = 2
+	requestDuration := q.findMarkedInterval(&q.Samples[0]).EstimateDuration()
 	for _, origin := range q.sample.Origins {
-		var replyCount, requestCount uint64
+		factor := min(maxExtrapolationFactor, max(1, float64(requestDuration)/float64(max(1, origin.Open.EstimateDuration()))))
 		for _, report := range origin.Reports {
-			replyCount += report.GetMatchedCount() + report.GetUnattributedCount()
-			requestCount += report.GetWatchedRequestCount() + report.GetUnwatchedRequestCount()
-		}
-		if index := slices.Index(q.Evidence.Origins, origin.Origin); index < len(deliveryCounts) {
-			deliveryCount := float64(deliveryCounts[index])
-			expectedCount, totalCount = expectedCount+deliveryCount*float64(replyCount)/float64(max(1, requestCount)), totalCount+deliveryCount
+			if report.GetUnattributedCount() == 0 {
+				replyCount += float64(report.GetMatchedCount())
+			} else {
+				replyCount += factor * float64(report.GetMatchedCount()+report.GetUnattributedCount())
+			}
 		}
 	}
-	return expectedCount / max(1, totalCount)
+	return replyCount
 }
 
 // mayHaveUnknownBackends reports whether a request was delivered to an address that neither the plan nor the selector names.
