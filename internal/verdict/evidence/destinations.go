@@ -133,7 +133,7 @@ func (s *summarizer) isAtDestination(records []record, held *record, expected *e
 	// The inventory knows no network for a translated address, nor a NIC for an unnamed port. A reply ends where its request was marked.
 	isProvenByReply := hasReplied && (expected.direction == pb.Direction_reply || !isLeave ||
 		!isExternal && (question.isTranslated || !strings.Contains(question.port, "/")))
-	isOutside := (hasReplied && isExternal || mayLeaveCloud) && s.isKnownOutside(question.address) && !(isLeave && expected.isRouted)
+	isOutside := (hasReplied && isExternal || mayLeaveCloud) && s.isKnownOutside(question.address) && (!isLeave || !expected.isRouted)
 	if !isDivergent && (isProvenByReply || isOutside) {
 		return true, pb.AddressOwner_address_owner_unspecified
 	}

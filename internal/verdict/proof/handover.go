@@ -72,6 +72,26 @@ func newMigration(origin *fact.Sampling) SampleRestart {
 	return SampleRestart{pb.InconclusiveReason_nic_not_found, origin.GetSwitchId(), fact.Interval{Start: origin.Open.End, End: origin.Open.End}}
 }
 
+// findLateSuccessor returns the origin that took over from origin, if that kept a stale port and its last mark may precede the
+// other's opening. Its sampler was then still open while the flow passed unwatched.
+func (a *Analysis) findLateSuccessor(sample *Sample, origin *fact.Sampling) *fact.Sampling {
+	if !a.Applies(fact.ExpectedExits) || !origin.IsSuperseded || origin.MatchedCount == 0 || len(origin.Reports) == 0 {
+		return nil
+	}
+	lastMarkTime := a.findReportMarks(sample, origin, origin.Reports[len(origin.Reports)-1]).End
+	for index := range sample.Origins {
+		later := &sample.Origins[index]
+		isLater := slices.Index(a.Evidence.Origins, later.Origin) > slices.Index(a.Evidence.Origins, origin.Origin)
+		if isLater && later.MatchedCount > 0 && IsSameEntry(later.Origin, origin.Origin) {
+			if later.Open.Start.Precedes(lastMarkTime) {
+				return nil
+			}
+			return later
+		}
+	}
+	return nil
+}
+
 // isOutsidePeriod reports whether origin watched its port only before s began again, or only after s ended.
 func (s *Sample) isOutsidePeriod(origin *fact.Sampling) bool {
 	if s.End != nil {
@@ -86,6 +106,12 @@ var handoverComplete = premise[directionQuestion]{"HandoverComplete", pb.Inconcl
 		if origin.GetFollowsSample() && q.sample.End == nil && q.Applies(fact.Handovers) {
 			return origin.Hop.Fail(&fact.Fact{
 				Kind: fact.MarkingPaused, SwitchID: origin.GetSwitchId(), Valid: fact.Always, Detail: "the NIC migrated to it too late for a new sample",
+			})
+		}
+		if successor := q.findLateSuccessor(q.sample, &origin); successor != nil && q.sample.End == nil &&
+			(q.sample.Restart == nil || !successor.Open.Start.Precedes(q.sample.Restart.Interval.End)) {
+			return successor.Hop.Fail(&fact.Fact{
+				Kind: fact.MarkingPaused, SwitchID: successor.GetSwitchId(), Valid: fact.Always, Detail: "the NIC migrated to it before it watched the flow",
 			})
 		}
 	}

@@ -68,7 +68,11 @@ func (a *Analysis) findSampleRestart(sample *Sample) *SampleRestart {
 	restarts := slices.Concat(a.listAgentOutages(sample), a.listMarginPauses(sample))
 	for _, origin := range sample.Origins {
 		if (sample.Direction == pb.Direction_forward || a.Applies(fact.Handovers)) && origin.LacksPort() && origin.MatchedCount > 0 {
-			restarts = append(restarts, newMigration(&origin))
+			migration := newMigration(&origin)
+			if successor := a.findLateSuccessor(sample, &origin); successor != nil {
+				migration.Interval = fact.Interval{Start: successor.Open.Start, End: successor.Open.Start}
+			}
+			restarts = append(restarts, migration)
 		}
 		for restart := range origin.Hop.ListFacts(fact.Restarted) {
 			if startTime := restart.Epoch.NewTime(restart.Epoch.GetAgentStartTime()); origin.MatchedCount > 0 && !origin.LacksPort() {
