@@ -55,6 +55,9 @@ func testRollingUpgrade(t *testing.T, releasedProgram string) {
 	for _, controller := range cluster.controllers {
 		controller.launchEmbedded()
 	}
+	if strings.HasSuffix(releasedProgram, "866ae00") { // Earlier releases form their cluster without a request.
+		cluster.form()
+	}
 	waitUntilReady(cluster.controllers...)
 	collector := cluster.startCollector("--store-endpoints", cluster.joinAddresses(7001))
 	cluster.importInventory()

@@ -15,11 +15,12 @@ func (r *redactor) redactRules(result *pb.DirectionResult, isCommitted bool) {
 			return recorded.GetDirection() == result.GetDirection() && int(recorded.GetSiteIndex()) == siteIndex &&
 				!slices.ContainsFunc(recorded.GetTenants(), func(tenant string) bool { return !slices.Contains(r.tenants, tenant) })
 		})
-		if isOwn {
+		switch {
+		case isOwn:
 			r.shownDrops = append(r.shownDrops, site.GetDrop())
-		} else if HasRule(site.GetDrop()) {
+		case HasRule(site.GetDrop()):
 			site.Drop, r.trace.IsRedacted = HideRule(site.GetDrop()), true
-		} else if hasShaper(site.GetDrop()) {
+		case hasShaper(site.GetDrop()):
 			site.Drop.Detail, site.RefusedPacket, r.trace.IsRedacted = "", nil, true
 		}
 	}
