@@ -28,8 +28,8 @@ import (
 const iperfPort = 5201
 
 // The modes of BenchmarkPath. With unarmedMode the agents have --arm-ahead=false, and with otherFlowMode they
-// trace another flow between the same guests. countingMode is tracingMode with one mark for each flow, so that it splits no
-// further buffer. With foreignMode only two other hosts have agents, which are idle.
+// trace another flow between the same guests. countingMode is tracingMode with one mark for each flow, so that only counters and
+// fingerprints run. With foreignMode only two other hosts have agents, which are idle.
 const (
 	offMode       = "off"
 	foreignMode   = "foreign"

@@ -23,13 +23,9 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// startTracedPair gives the underlay of the first host the qdisc with qdiscArguments, if there are any.
-func startTracedPair(t *testing.T, qdiscArguments ...string) (hosts [2]*pairedHost, collectors [2]*collector) {
+func startTracedPair(t *testing.T) (hosts [2]*pairedHost, collectors [2]*collector) {
 	t.Parallel()
-	if hosts = startPair(t); len(qdiscArguments) > 0 {
-		_, err := hosts[0].Run(nil, append([]string{"tc", "qdisc", "add", "dev", "eth0", "root"}, qdiscArguments...)...)
-		requireSuccess(t, err)
-	}
+	hosts = startPair(t)
 	for _, h := range hosts {
 		h.startAgent(t)
 	}
@@ -49,8 +45,7 @@ func readSettledConnection(t *testing.T, connection net.Conn) (info *unix.TCPInf
 
 func TestBulkTCPIsCountedInSegmentsAndNoIDIsShared(t *testing.T) {
 	const markCount = 40
-	// Before this queue no buffer is split.
-	hosts, collectors := startTracedPair(t, "pfifo", "limit", "999")
+	hosts, collectors := startTracedPair(t)
 	client, server, tuple := connectGuests(t, hosts, flow.TCP)
 	go func() { _, _ = io.Copy(io.Discard, server) }()
 	send := func(size int) *unix.TCPInfo {
@@ -58,6 +53,9 @@ func TestBulkTCPIsCountedInSegmentsAndNoIDIsShared(t *testing.T) {
 		requireSuccess(t, err)
 		return readSettledConnection(t, client)
 	}
+	claimed := tuple
+	claimed.Network = conformance.Network
+	collectors[1].claimFlow("peer", claimed)
 	collectors[0].openSampler(tuple.Selector(), markCount, 200)
 	// The first marked packet starts the counters.
 	before := send(1)
@@ -69,18 +67,12 @@ func TestBulkTCPIsCountedInSegmentsAndNoIDIsShared(t *testing.T) {
 	})
 	after := readSettledConnection(t, client)
 	sentCount, resentCount := uint64(after.Segs_out-before.Segs_out)+1, uint64(after.Total_retrans-before.Total_retrans)
-	if matches := collectors[0].getSampler().GetSampleMatches(); 2*matches.GetUnmarkableCount() < matches.GetMatchedCount() {
-		t.Errorf("the sample's matches are {%v}, expected that most of them are unmarkable", matches)
-	}
-	if sampler := collectors[0].getSampler(); sampler.GetCanProbe() || 2*sampler.GetDatapathUnmarkableCount() < sampler.GetSampleMatches().GetMatchedCount() {
-		t.Errorf("the sampler is {%v}, expected no can_probe, and most matches in datapath_unmarkable_count", sampler)
-	}
 	for index, c := range collectors {
 		c.fetch()
 		for _, kind := range []pb.EventKind{pb.EventKind_arrive, pb.EventKind_leave} {
 			recordCounts := map[mark.PacketID]int{}
 			for _, logged := range c.records {
-				if logged.GetKind() == kind && !logged.GetMarkMissing() && logged.Size <= 1500 {
+				if logged.GetKind() == kind && (!logged.GetMarkMissing() || logged.GetHasCompactMark()) && logged.Size <= 1500 {
 					recordCounts[logged.PacketID]++
 				}
 			}
@@ -92,6 +84,33 @@ func TestBulkTCPIsCountedInSegmentsAndNoIDIsShared(t *testing.T) {
 				t.Errorf("host %d counts %d for %s, expected the guest's %d segments, of which %d were resent", index, count, kind, sentCount, resentCount)
 			}
 		}
+	}
+}
+
+func TestUDPBuffersAreCountedAsUnmarkable(t *testing.T) {
+	const markCount, segmentCount, segmentSize = 10, 8, 1000
+	hosts, collectors := startTracedPair(t)
+	tuple := flow.Tuple{Protocol: flow.UDP, Source: guestAddresses[0], SourcePort: 4000, Destination: guestAddresses[1], DestinationPort: 5000}
+	client, _ := dialAddresses(t, hosts, flow.UDP, netip.AddrPortFrom(tuple.Source, tuple.SourcePort), netip.AddrPortFrom(tuple.Destination, tuple.DestinationPort))
+	socket, err := client.(*net.UDPConn).SyscallConn()
+	requireSuccess(t, err)
+	requireSuccess(t, socket.Control(func(descriptor uintptr) {
+		requireSuccess(t, unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_SEGMENT, segmentSize))
+	}))
+	collectors[0].openSampler(tuple.Selector(), markCount, 200)
+	waitUntil(t, "all packets are marked", func() bool {
+		for _, size := range []int{segmentCount * segmentSize, 1} {
+			_, err := client.Write(make([]byte, size))
+			requireSuccess(t, err)
+		}
+		collectors[0].subscribe()
+		return collectors[0].getSampler().GetMarkedCount() == markCount
+	})
+	if matches := collectors[0].getSampler().GetSampleMatches(); 2*matches.GetUnmarkableCount() < matches.GetMatchedCount() {
+		t.Errorf("the sample's matches are {%v}, expected that most of them are unmarkable", matches)
+	}
+	if sampler := collectors[0].getSampler(); sampler.GetCanProbe() || 2*sampler.GetDatapathUnmarkableCount() < sampler.GetSampleMatches().GetMatchedCount() {
+		t.Errorf("the sampler is {%v}, expected no can_probe, and most matches in datapath_unmarkable_count", sampler)
 	}
 }
 
