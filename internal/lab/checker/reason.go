@@ -12,7 +12,6 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/history"
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 	"github.com/curiocloud/hoptrace/internal/lab/vswitch"
-	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -118,12 +117,30 @@ func (c *traceCheck) discardedVisitsEarly(hop *hopTruth) bool {
 	})
 }
 
-// hasRestartedRecently reports whether the agent of hop may have started within mark.CompactKeyLifetime before the submission, or later.
-func (c *traceCheck) hasRestartedRecently(hop *hopTruth) bool {
-	firstTime := c.submitTime.Add(-mark.CompactKeyLifetime)
+// hasRestartDoubt reports whether a compact mark from before a restart of hop could still be on the links that follow it at the submission.
+func (c *traceCheck) hasRestartDoubt(hop *hopTruth) bool {
+	linkCount := c.countLinksInDoubt(hop)
+	if linkCount == 0 {
+		return false
+	}
+	firstTime := c.submitTime.Add(-time.Duration(linkCount)*(c.run.TransitBound+lateArrivalMargin) - armingTolerance)
 	return hop.findRestart(firstTime) <= c.getLatestEvidenceTime() || slices.ContainsFunc(c.index.ListSwitchFaults(hop.SwitchID), func(fault *history.NodeFault) bool {
 		return (fault.Effect == history.SwitchRestart || fault.Effect == history.AgentOutage) && fault.Overlaps(firstTime, c.readableTime)
 	})
+}
+
+// countLinksInDoubt returns the most links that a packet crossed from hop to the end of a link with the compact mark, or 0.
+func (c *traceCheck) countLinksInDoubt(hop *hopTruth) (linkCount int) {
+	for packetID := range c.packets {
+		p := &c.packets[packetID]
+		first := p.find(func(e *event) bool { return e.hop == hop })
+		for index := range p.events {
+			if sent := &p.events[index]; first != nil && sent.Action == ledger.Sent && sent.IsCompact {
+				linkCount = max(linkCount, int(sent.HopIndex)-int(first.HopIndex)+1)
+			}
+		}
+	}
+	return linkCount
 }
 
 // hadDelayedReport reports whether hop had issued a watermark for the driver that decided by closeTime, and handed it
@@ -175,7 +192,7 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 			c.wasUnarmedForVanishedPacket(hop, uncertainty.GetAddressedSwitchId(), reply)
 	case pb.InconclusiveReason_hop_restarted:
 		if strings.Contains(uncertainty.GetDetail(), "with the compact mark may be of another trace") {
-			return c.hasRestartedRecently(hop)
+			return c.hasRestartDoubt(hop)
 		}
 		return hop.findRestart(c.submitTime) <= c.getLatestEvidenceTime() || len(hop.epochs) > 1 ||
 			c.hasSwitchFault(hop.SwitchID, c.readableTime, history.SwitchRestart, history.AgentOutage)

@@ -286,6 +286,16 @@ func TestCheckJudgesReasons(t *testing.T) {
 			f.citeEarlierRestart()
 			f.Ledger.Switches = []*ledger.Switch{{SwitchID: "b", RestartTimes: []ledger.Time{at(submitSecond) - 1}}}
 		}, ""},
+		{"restart 6 s before a trace with one compact link", delivered, func(f *fixture) {
+			f.citeEarlierRestart()
+			f.Ledger.Switches = []*ledger.Switch{{SwitchID: "b", RestartTimes: []ledger.Time{at(submitSecond - 6)}}}
+		}, "is untrue"},
+		{"restart before a trace whose only compact link precedes the hop", delivered, func(f *fixture) {
+			f.citeEarlierRestart()
+			f.editDetails("b", ledger.Sent, func(detail *ledger.Detail) { detail.IsCompact = false })
+			f.sendCompactMarks("a", "b")
+			f.Ledger.Switches = []*ledger.Switch{{SwitchID: "b", RestartTimes: []ledger.Time{at(submitSecond) - 1}}}
+		}, "is untrue"},
 		{"restart before the trace at a hop without one", delivered, (*fixture).citeEarlierRestart, "is untrue"},
 		{"restart of another hop", delivered, func(f *fixture) {
 			f.makeInconclusive(pb.InconclusiveReason_hop_restarted, "b")
@@ -327,7 +337,13 @@ func TestCheckJudgesReasons(t *testing.T) {
 	}...))
 }
 
+func (f *fixture) sendCompactMarks(senderID, receiverID string) {
+	f.editDetails(senderID, ledger.Sent, func(detail *ledger.Detail) { detail.IsCompact = true })
+	f.editDetails(receiverID, ledger.Arrived, func(detail *ledger.Detail) { detail.IsCompact = true })
+}
+
 func (f *fixture) citeEarlierRestart() {
+	f.sendCompactMarks("b", "c")
 	f.makeInconclusive(pb.InconclusiveReason_hop_restarted, "b")
 	f.direction.Cause.Detail = "a late packet with the compact mark may be of another trace"
 }

@@ -22,7 +22,10 @@ func TestAgentThatRestartsAsTheTraceEndsIsNotCalledUnreachable(t *testing.T) {
 }
 
 func TestRestartBeforeTheTraceIsTheReasonForDoubtfulArrivals(t *testing.T) {
-	for _, restart := range []string{"kind=restart_agent start=95s keeps_records", "kind=stop_switch start=20s end=95s"} {
+	for _, restart := range []string{
+		"kind=restart_agent start=95s keeps_records", "kind=stop_switch start=20s end=95s",
+		"kind=restart_agent start=95s keeps_records\ntracer-fault id=receiver switches=c kind=restart_agent start=97s keeps_records",
+	} {
 		result, _ := runScript(t, `settings seed=1 arm_ahead
 flow packets_per_second=20
  stage switch_ids=a link=vxlan

@@ -2,7 +2,9 @@ package proof
 
 import (
 	"cmp"
+	"slices"
 
+	"github.com/curiocloud/hoptrace/internal/util/packetset"
 	"github.com/curiocloud/hoptrace/internal/verdict/fact"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -42,6 +44,9 @@ var arrivalsAttributed = premise[packetQuestion]{"ArrivalsAttributed", pb.Inconc
 		return q.receiver.Fail(q.getLinkFact(fact.Stalled, q.receiver, q.receiver))
 	case check == pb.MarkCheck_arrival_after_restart:
 		restarted := q.findLastStartedHop()
+		if q.Applies(fact.ObservedCauses) {
+			restarted = q.findRestartedSender()
+		}
 		return restarted.Fail(cmp.Or(restarted.FindCause(fact.Always, fact.Restarted), q.getLinkFact(fact.RestartedEarlier, restarted, restarted)))
 	case check != pb.MarkCheck_sender_awaited && check != pb.MarkCheck_arrival_unattributed:
 		return fact.Result{}
@@ -59,6 +64,36 @@ var arrivalsAttributed = premise[packetQuestion]{"ArrivalsAttributed", pb.Inconc
 	}
 	return q.receiver.Fail(cause)
 }}
+
+// findRestartedSender returns the hop, up to the sender of the link, whose earlier agent's packets could reach the receiver latest.
+// The restart of a later hop puts no arrival on this link in doubt.
+func (q *packetQuestion) findRestartedSender() *fact.Hop {
+	trails := q.Evidence.GetTrails()
+	getDirection := func(trail *pb.Trail) pb.Direction {
+		grant := fact.FindGrant(q.Evidence.GetGrants(), packetset.Set(trail.GetPacketIds()).First())
+		return q.Evidence.GetOrigins()[grant.GetOriginIndex()].GetDirection()
+	}
+	restarted, latestTime := q.epoch.Hop, fact.DistantPast
+	visitSteps := func(steps []*pb.Step) {
+		for _, step := range steps {
+			epoch, linkCount := q.GetEpoch(step), int64(q.GetEvent(q.last).GetHopIndex())-int64(q.GetEvent(step).GetHopIndex())+1
+			endTime := epoch.Clock.Earliest(epoch.GetAgentStartTime()) + linkCount*(q.Evidence.GetTransitBound()+int64(LateArrivalMargin))
+			if linkCount > 0 && epoch.Clock.IsKnown() && endTime > latestTime {
+				restarted, latestTime = epoch.Hop, endTime
+			}
+		}
+	}
+	visitSteps(q.steps)
+	// The doubt can come from an equal packet on another branch.
+	if index := slices.IndexFunc(trails, func(trail *pb.Trail) bool { return slices.Contains(trail.GetSteps(), q.last) }); index >= 0 {
+		for _, trail := range trails {
+			if getDirection(trail) == getDirection(trails[index]) {
+				visitSteps(trail.GetSteps())
+			}
+		}
+	}
+	return restarted
+}
 
 // findLastStartedHop returns the hop whose agent started last.
 func (q *packetQuestion) findLastStartedHop() *fact.Hop {
