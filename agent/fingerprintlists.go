@@ -24,7 +24,7 @@ func (s *ringScan) listFingerprints(query *scannedQuery, offloaded FingerprintRi
 	query.result = &pb.FingerprintAnswer{QueryId: query.id}
 	expectedKey, connectionKey, listed := computeLinkKey(query.tunnelEnd, &query.tuple), fingerprint.ComputeConnectionKey(&query.tuple), &query.result.Fingerprints
 	completeSince := s.readRing(offloaded, func(linkKey uint32, entry FingerprintEntry) {
-		if linkKey == expectedKey && entry.ConnectionKey == connectionKey && entry.Time <= query.end && len(*listed) < MaxListedFingerprintCount {
+		if linkKey == expectedKey && entry.ConnectionKey == connectionKey && entry.Time <= query.end && !entry.IsClaimed && len(*listed) < MaxListedFingerprintCount {
 			visitSegments(entry, func(value uint32) { *listed = append(*listed, value) })
 		}
 	})

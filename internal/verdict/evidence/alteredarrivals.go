@@ -53,7 +53,7 @@ func (s *summarizer) compareListings(link *suspectLink, receiver *Epoch, mark pa
 	key := queryKey{packetClass{epoch: receiver, peer: link.senderID, flow: tuple}, sender, mark.from.time, mark.from.time, listingQuery}
 	received := s.askWith(key, makeListing(receiver.clock.FindTimeBefore(s.findVisitStart(mark)), receiver.clock.FindTimeAfter(s.getLeaveTime(mark.from)+transitBound)))
 	key.packetClass = packetClass{epoch: sender, peer: s.getAddressedID(mark.from), isSent: true, flow: tuple}
-	sent := s.askWith(key, makeListing(mark.from.time-transitBound, mark.from.time+transitBound+listingClockMargin))
+	sent := s.askWith(key, makeListing(mark.from.time-transitBound-listingClockMargin, mark.from.time+transitBound+listingClockMargin))
 	switch {
 	case received == nil || sent == nil:
 		return listingsUnknown
@@ -72,7 +72,8 @@ func (s *summarizer) compareListings(link *suspectLink, receiver *Epoch, mark pa
 	if !slices.ContainsFunc(received.answer.GetFingerprints(), func(fingerprint uint32) bool { return !isSent[fingerprint] }) {
 		return arrivalsUnaltered
 	}
-	if !sent.isComplete(sent.message.GetStart()) || isTruncated(sent) {
+	// A packet that has waited in the receiver may have left before the sender's interval.
+	if !sent.isComplete(sent.message.GetStart()) || isTruncated(sent) || s.measureLongestWait(link) > transitBound+listingClockMargin {
 		return listingsUnknown
 	}
 	return arrivalsAltered
