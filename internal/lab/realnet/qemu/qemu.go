@@ -36,6 +36,7 @@ const (
 	staleBreakpointText = "int3: 0000 [#1]"
 	maxBootCount        = 3
 	// initScript is completed with the modules, the working directory and the command.
+	// Linux 6.12 warns in validate_and_copy_set_tun at the first flow of ovs-vswitchd with a Geneve option, so that warning is ignored.
 	initScript = `#!/busybox sh
 for module in %s; do /busybox insmod /$module; done
 /busybox mkdir /lower /upper /work /host
@@ -45,10 +46,12 @@ for module in %s; do /busybox insmod /$module; done
 /busybox mount -t sysfs sysfs /host/sys
 /busybox mount -t devtmpfs devtmpfs /host/dev
 /busybox mount -t tmpfs tmpfs /host/run
-echo 1 >/host/proc/sys/kernel/panic_on_warn
+/busybox dmesg -c >/boot.log
 export PATH=/usr/sbin:/usr/bin:/sbin:/bin TMPDIR=/run HOME=/run
 /busybox chroot /host /usr/bin/env --chdir=%s %s
-echo "` + exitText + `$?"
+status=$?
+if /busybox dmesg | /busybox grep WARNING: | /busybox grep -v validate_and_copy_set_tun; then echo "BUG: the kernel has logged a warning"; status=1; fi
+echo "` + exitText + `$status"
 /busybox poweroff -f
 `
 )
