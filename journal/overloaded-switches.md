@@ -1,0 +1,40 @@
+# A switch that falls behind
+
+## Problem
+
+5,000 traces through one gateway on plain VXLAN made it lose 163,000 to 717,000 datagrams in two independent runs, and the traces then named it. With sparse marks it lost none.
+The [budget of marks](mark-budget.md) is a fixed number, knows nothing of a switch's spare time, and exempts interactive traces. The gate for loss by tracing counted no loss in sockets.
+
+## Options
+
+| option | result |
+|---|---|
+| A lower budget, also for interactive traces | Not built. No number fits every switch, and a switch's other load changes |
+| The switch stops logging marked packets | Not built. It acts at once, but leaves unproven packets in every trace through the switch |
+| Pause whole traces | Not built. A pause in the middle spoils a sample, and an engineer's trace would get nothing |
+| **The switch tells every collector a divisor for the rates** | Chosen. It costs one status for each connection, and the requests go to the first hops |
+
+## Design
+
+A datapath reports how full a receive queue is. From an eighth on the divisor doubles, and from half on, or with drops, it quadruples: every 250 ms, up to 64. Without that report, a receive delay in which the switch logs 1,024 records counts.
+After 2 s without a backlog the divisor is halved. That time doubles, up to 16 s, whenever the backlog returns.
+
+Below 500 records a second the divisor does not rise. The marks are then not the cause, and the few traces of a gateway that overflows by itself keep their full rate.
+
+## What failed
+
+The divisor alone did not suffice. A gateway with 35% of CPU time to spare lost 55,455 packets in one of two runs, with a seventh of the marks. The fingerprints of the traced flows' unmarked packets took 10% of its time, at any rate of marks.
+A backlog that persists at a divisor of 16 therefore stops the fingerprints too. The rings declare that period as missed, so no link is named for it.
+
+The first reproducer limited the gateway to 1.35 times the CPU time that it used alone, and 0.4.0 lost nothing: a process under a limit forwards in batches, which halves its cost. The script now compares with a second gateway that runs in batches.
+
+## Result
+
+`limits/marks-overload-busy-gateway` has 100 interactive traces that mark 12,000 packets a second, through a gateway with 60% of CPU time to spare.
+
+RESULTS
+
+## Cost
+
+A trace through such a switch takes longer, up to its window, and may end with fewer marks than its cap. Marking resumes its rate between 2 s and about 100 s after the backlog.
+The flow counters of unmarked packets are not stopped, so a switch with almost no spare time can still lose packets to tracing. A collector of 0.4.0 ignores the divisor.
