@@ -15,6 +15,8 @@ const (
 	MaxClaimCount = 256
 	// maxCopyCount bounds the claims with one selector that get a copy of each visit. With more, their traces require keys.
 	maxCopyCount = 4
+	// A connection has ended if it closes, or has no request for connectionEndTimeout.
+	connectionEndTimeout, minEndedConnectionCount = time.Second, 2
 	// maxVisitCount is the number of visit numbers.
 	maxVisitCount = int(mark.LastVisitNumber-mark.FirstVisitNumber) + 1
 )
@@ -48,6 +50,8 @@ type traceClaims struct {
 	maxVisitCount                    int
 	hasManyConnections, requiresKeys bool
 	copyEndTime                      time.Duration
+	// endedConnections have had no request after their keys. It has at most minEndedConnectionCount.
+	endedConnections []*connection
 	// replayEnd is the sequence number after the latest replayed record.
 	replayEnd uint32
 	// checkTime is the time until which the trace's gaps cover heldVisits.lostOutcomeTime.
@@ -263,7 +267,7 @@ func (a *Agent) addClaimant(held *heldVisit, c *claim) (user *claimant, isNew bo
 func (a *Agent) logHeldRecord(held *heldVisit, user *claimant, recordIndex int, isReplay bool) {
 	t, record := user.claim.trace, &held.records[recordIndex]
 	// The reply to a short connection precedes its key. If it is another flow's, the collector leaves it out.
-	isSoleClaimant := !isReplay && t.claims.hasManyConnections && len(held.claimants) == 1 && !held.isAwaited
+	isSoleClaimant := !isReplay && t.claims.hasShortConnections() && len(held.claimants) == 1 && !held.isAwaited
 	isFollowed := user.isConfirmed || isSoleClaimant
 	if isFollowed && a.isFollowed(record.event, &record.packet) {
 		a.followHeldDelivery(t, record.event.peer, record, isReplay)
@@ -287,12 +291,36 @@ func (a *Agent) confirmVisit(held *heldVisit, user *claimant) {
 	for _, delivery := range user.deliveries {
 		if record := &held.records[delivery.recordIndex]; !delivery.isFollowed && a.isFollowed(record.event, &record.packet) {
 			a.followHeldDelivery(t, record.event.peer, record, true)
+			a.checkConnectionEnd(t, record.request.connection)
 		}
 		if delivery.isStored && t.outline.addDeparture(&t.log, delivery.departure) {
 			a.publishStatus(t)
 		}
 	}
 	user.isConfirmed, user.deliveries = true, nil
+}
+
+// hasShortConnections reports whether the replies of the trace are known to pass before their keys come.
+func (c *traceClaims) hasShortConnections() bool {
+	return c.hasManyConnections && len(c.endedConnections) == minEndedConnectionCount
+}
+
+// checkConnectionEnd notes whether c, whose key has just come, has already ended. c may be nil.
+func (a *Agent) checkConnectionEnd(t *trace, c *connection) {
+	if c == nil || len(t.claims.endedConnections) == minEndedConnectionCount || c.replyPorts.Load() == 0 {
+		return
+	}
+	keyTime := a.now()
+	noteEnd := func() {
+		if ended := t.claims.endedConnections; time.Duration(c.requestTime.Load()) <= keyTime && len(ended) < minEndedConnectionCount && !slices.Contains(ended, c) {
+			t.claims.endedConnections = append(ended, c)
+		}
+	}
+	if c.isClosing.Load() {
+		noteEnd()
+	} else {
+		a.schedule(connectionEndTimeout, noteEnd)
+	}
 }
 
 func (t *trace) releaseClaims() {

@@ -1,6 +1,10 @@
 package agent
 
-import "time"
+import (
+	"time"
+
+	"github.com/curiocloud/hoptrace/internal/util/classqueue"
+)
 
 const (
 	firstEphemeralPort = 32768
@@ -8,10 +12,10 @@ const (
 	maxProbeBurst = 4
 )
 
-// probeQueue holds the samplers whose next probe is due, and serves them in turn within Config.MaxProbesPerSecond.
+// probeQueue holds the samplers whose next probe is due, and serves them in turn within Config.MaxProbesPerSecond, interactive ones first.
 // Probes cost the switch as much as tenant packets do, and nothing else limits their sum.
 type probeQueue struct {
-	samplers []*sampler
+	samplers classqueue.Queue[sampler]
 	slotTime time.Duration
 	timer    Timer
 }
@@ -19,7 +23,7 @@ type probeQueue struct {
 // queueProbe sends the next probe of s when the switch's limit allows it.
 func (a *Agent) queueProbe(s *sampler) {
 	s.isProbeQueued = true
-	a.probes.samplers = append(a.probes.samplers, s)
+	a.probes.samplers.Push(s, s.trace.isBatch)
 	if a.probes.timer == nil {
 		a.sendProbes()
 	}
@@ -30,15 +34,15 @@ func (a *Agent) sendProbes() {
 	queue, now := &a.probes, a.now()
 	interval := time.Duration(float64(time.Second) / a.config.MaxProbesPerSecond)
 	queue.slotTime = max(queue.slotTime, now-(maxProbeBurst-1)*interval)
-	for count := 0; count < yieldInterval && len(queue.samplers) > 0 && queue.slotTime <= now; count++ {
-		s := popFirst(&queue.samplers)
+	for count := 0; count < yieldInterval && queue.samplers.Len() > 0 && queue.slotTime <= now; count++ {
+		s := queue.samplers.Pop()
 		if s.isProbeQueued = false; s.canMark() {
 			queue.slotTime += interval
 			a.sendProbe(s, now)
 			a.updateSampler(s)
 		}
 	}
-	if queue.timer = nil; len(queue.samplers) > 0 {
+	if queue.timer = nil; queue.samplers.Len() > 0 {
 		queue.timer = a.schedule(max(queue.slotTime-now, 0), a.sendProbes)
 	}
 }

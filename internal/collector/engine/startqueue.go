@@ -94,14 +94,18 @@ func (e *Engine) EstimateStartWait() time.Duration {
 }
 
 // MeasureQueue returns the number of traces that wait for their start or for the budget of a switch, and for how long the
-// first has waited. It is safe for concurrent use.
+// first has waited. The wait for a budget delays only the traces through that switch, so it counts only once such traces are most of
+// the collector's, and at least minHeldBacklogCount. It is safe for concurrent use.
 func (e *Engine) MeasureQueue() (queuedCount int, age time.Duration) {
-	for _, queue := range [][2]*atomic.Int64{{&e.startQueue.waitingCount, &e.startQueue.firstQueueTime}, {&e.budgets.waitCount, &e.budgets.firstWaitTime}} {
-		if count, firstTime := queue[0].Load(), queue[1].Load(); count > 0 {
-			queuedCount, age = queuedCount+int(count), max(age, e.config.Now()-time.Duration(firstTime))
-		}
+	const minHeldBacklogCount = 256
+	startCount, heldCount := e.startQueue.waitingCount.Load(), e.budgets.waitCount.Load()
+	if startCount > 0 {
+		age = e.config.Now() - time.Duration(e.startQueue.firstQueueTime.Load())
 	}
-	return queuedCount, age
+	if heldCount >= max(minHeldBacklogCount, e.runningCount.Load()/2) {
+		age = max(age, e.config.Now()-time.Duration(e.budgets.firstWaitTime.Load()))
+	}
+	return int(startCount + heldCount), age
 }
 
 // hasRoomFor reports whether the limit allows trace to start.

@@ -153,3 +153,14 @@ func TestManyTracesOfOneFlowOverCompactLinks(t *testing.T) {
 		}
 	}
 }
+
+// Each connection has one packet, so its reply precedes its key.
+func TestShortConnectionsBehindANATHaveTheirRepliesSampledOverCompactLinks(t *testing.T) {
+	for fault, expected := range map[string]string{"": "outcome=no_loss", "network-fault id=f kind=drop switch_id=a reason=acl_deny flows=2147483649\n": "outcome=denied reply_site=a"} {
+		script := "settings seed=1 arm_ahead\nflow reply packets_per_second=10 source_port_count=60\n stage switch_ids=a link=vxlan\n stage switch_ids=b has_source_nat link=vxlan\n stage switch_ids=c\n" +
+			"trace tag=1 submit_time=6s packet_cap=300 marks_per_second=30 window=30s deadline=2m trace_replies\n"
+		if failures := runScriptText(t, script+fault+expectationSeparator+"\ntrace-1 "+expected).Failures; len(failures) > 0 {
+			t.Errorf("%q: failures = %v, expected none", fault, failures)
+		}
+	}
+}

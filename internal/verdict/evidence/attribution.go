@@ -87,8 +87,10 @@ func (l *Log) attributeVisits(maxDelay int64) {
 			link.leaveIndexes = slices.Repeat([]int{noLeave}, len(link.arrivals))
 		}
 		l.addMatches(link, matches)
-		for index := 0; len(link.leaves) > 1 && len(link.arrivals) > len(link.leaves) && index < len(link.leaves); index++ {
-			l.join.surplusIDs = l.join.surplusIDs.Add(int(link.leaves[index].packetID))
+		if len(link.arrivals) > len(link.leaves) && isStream(link.leaves, func(leave timedRecord) mark.PacketID { return leave.packetID }) {
+			for _, leave := range link.leaves {
+				l.join.surplusIDs = l.join.surplusIDs.Add(int(leave.packetID))
+			}
 		}
 	}
 	for _, run := range l.runs {

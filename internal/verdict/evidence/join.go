@@ -27,6 +27,9 @@ const (
 // maxDuplicateCount bounds the late arrivals that are attached to one leave. More are a stream of equal packets with false marks.
 const maxDuplicateCount = 8
 
+// minStreamPacketCount marked packets with one key are a stream with a constant payload.
+const minStreamPacketCount = 8
+
 // visitRecord is a record with a visit number.
 type visitRecord struct {
 	storedRecord
@@ -63,7 +66,7 @@ type joinState struct {
 	// interchangeableIDs has the packets whose arrivals may be those of others. ambiguousIDs also has those with an arrival
 	// that the latest summary could not attribute at once. The joins of all other packets stand.
 	interchangeableIDs, ambiguousIDs packetset.Set
-	// surplusIDs has the equal packets of each link with more arrivals than leaves. A visit that is left out may have a false mark.
+	// surplusIDs has the packets of each stream that has more arrivals than leaves. A visit that is left out may have a false mark.
 	surplusIDs packetset.Set
 	// links and unattributed are the results of the latest attributeVisits. links lasts only for that summary.
 	links        map[equalMarksKey][]*markedLink
@@ -210,7 +213,7 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord, leaves []*compactLea
 	}
 	arrival := timedRecord{timeRange: epoch.findTimeRange(arrive.time), maxReceiveDelay: computeMaxReceiveDelay(arrive.event)}
 	earliest := arrival.start - arrival.maxReceiveDelay
-	hasEqualPackets := l.join.isDecided && slices.ContainsFunc(leaves, func(other *compactLeave) bool { return other.packetID != leaves[0].packetID })
+	isOfStream := l.join.isDecided && isStream(leaves, func(leave *compactLeave) mark.PacketID { return leave.packetID })
 	var minDistance int64
 	var nearest *compactLeave
 	var nearestTime timeRange
@@ -219,7 +222,7 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord, leaves []*compactLea
 		lead, lag := leaveTime.end-earliest, arrival.end-leaveTime.start
 		isInWindow := l.epochs[leave.epochIndex].clock.IsKnown() && lead <= maxJoinLead && lag <= maxJoinLag
 		isOtherTurn := hopCount == 1 && leave.hopLimit != arrive.hopLimit && leave.hopLimit != 0 && arrive.hopLimit != 0
-		isSurplus := l.join.isDecided && l.mayBeFalseMark(leave, hasEqualPackets, isPrompt(leaveTime, arrival))
+		isSurplus := l.join.isDecided && l.mayBeFalseMark(leave, isOfStream, isPrompt(leaveTime, arrival))
 		if distance := max(lead, lag); !isOtherTurn && !isSurplus && (isInWindow || l.join.isDecided) && (!isJoined || distance < minDistance) {
 			nearest, nearestTime, minDistance, isJoined = leave, leaveTime, distance, true
 		}
@@ -236,10 +239,22 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord, leaves []*compactLea
 	return visit, isJoined
 }
 
+// isStream reports whether leaves, which are equal, are of more packets than retransmissions explain. A further arrival of a
+// retransmitted packet is taken for a duplicate.
+func isStream[Leave any](leaves []Leave, getPacketID func(Leave) mark.PacketID) bool {
+	packetIDs := make([]mark.PacketID, 0, minStreamPacketCount)
+	for index := 0; index < len(leaves) && len(packetIDs) < minStreamPacketCount; index++ {
+		if packetID := getPacketID(leaves[index]); !slices.Contains(packetIDs, packetID) {
+			packetIDs = append(packetIDs, packetID)
+		}
+	}
+	return len(packetIDs) == minStreamPacketCount
+}
+
 // mayBeFalseMark reports whether an arrival after the verdict, with the key of leave, may be that of an unmarked packet. No summary
-// follows that could tell. hasEqualPackets is set if the key is also that of another marked packet.
-func (l *Log) mayBeFalseMark(leave *compactLeave, hasEqualPackets, isPrompt bool) bool {
-	if hasEqualPackets {
+// follows that could tell. isOfStream is the result of isStream for the leaves with that key.
+func (l *Log) mayBeFalseMark(leave *compactLeave, isOfStream, isPrompt bool) bool {
+	if isOfStream {
 		return l.join.surplusIDs.Contains(int(leave.packetID)) || leave.hasArrival && !isPrompt
 	}
 	return leave.joinCount == maxDuplicateCount && !isPrompt
