@@ -26,8 +26,7 @@ func (f *fixture) addRivals(count int, makePacket func(index int) *agent.Packet)
 		session.Handle(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{request}})
 		request.ClaimEpoch, request.Claims = session.Next().GetStatuses()[0].GetEpoch(), []*pb.Claim{makeClaim(makePacket(index))}
 		session.Handle(&pb.CollectorMessage{Subscribes: []*pb.Subscribe{request}})
-		for session.Next() != nil {
-		}
+		session.Next()
 	}
 }
 

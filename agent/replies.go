@@ -74,6 +74,7 @@ type follower struct {
 	matchedCount, takenCount, watchedRequestCount uint64
 	deliveryCount                                 uint32
 	hasMissedReplies                              bool
+	firstMarkTime                                 time.Duration
 	// ownCounter is for the sampler's selector, and may be nil. translatedCounters are for the other addresses with which
 	// marked requests were delivered.
 	ownCounter         *replyCounter
@@ -113,6 +114,8 @@ type requestState struct {
 	time                   time.Duration
 	// earlierCount is the requests of the connection before this one.
 	earlierCount uint64
+	// precedesSample is set if its replies have passed before the first mark of the open sampler.
+	precedesSample bool
 }
 
 // describeRequest returns the state of a marked packet that leaves for portName now. c is its connection, or nil if it has none
@@ -124,7 +127,7 @@ func (a *Agent) describeRequest(c *connection, portName string, packet *Packet) 
 	if c == nil {
 		return requestState{}
 	}
-	return requestState{c, c.generation.Load(), c.pauseCount.Load(), a.now(), c.countRequests() - packet.getSegmentCount()}
+	return requestState{c, c.generation.Load(), c.pauseCount.Load(), a.now(), c.countRequests() - packet.getSegmentCount(), false}
 }
 
 // followHeldDelivery is followDelivery for a packet with the compact mark. If it left in the past, its replies may have passed
@@ -138,10 +141,13 @@ func (a *Agent) followHeldDelivery(t *trace, portName string, record *heldRecord
 	if slices.Contains(record.watchers, port) {
 		return
 	}
+	request := record.request
 	if s := port.sampler; isReplay && s != nil && c != nil && c.replyPorts.Load()&getPortBit(s.port) != 0 {
 		s.follower.hasMissedReplies = true
+		// Replies that passed before the sample began are no part of it, like those before the sampler opened.
+		request.precedesSample = s.markedCount == 0 || request.time < s.follower.firstMarkTime
 	}
-	a.watchConnection(port, record.request)
+	a.watchConnection(port, request)
 }
 
 // watchUnclaimedDelivery lets each sampler that waits at portName for the first reply to the very tuple of record watch its
@@ -185,7 +191,11 @@ func (a *Agent) watchConnection(port *deliveryPort, request requestState) {
 	w.generation, w.pauseCount, w.markTime = request.generation, request.pauseCount, request.time
 	w.markedRequestCount++
 	if s := port.sampler; s != nil {
-		a.attachWatch(s, w, w.initialRequestCount)
+		if request.precedesSample {
+			a.attachWatch(s, w, c.countRequests())
+		} else {
+			a.attachWatch(s, w, w.initialRequestCount)
+		}
 		s.updateWatch(w, now)
 		// The update may call the datapath, which a hook must not do.
 		a.scheduleUpdate(s, now, now+s.computeReviewDelay())
@@ -398,7 +408,9 @@ func (a *Agent) markReply(s *sampler, w *watch, counted flowCount, packet *Packe
 	}
 	visit := a.markPacket(s, counted, packet)
 	if visit.IsMarked() {
-		w.markedReplyCount++
+		if w.markedReplyCount++; s.markedCount == 1 {
+			s.follower.firstMarkTime = now
+		}
 		s.updateWatch(w, now)
 	}
 	return visit

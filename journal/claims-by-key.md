@@ -24,7 +24,9 @@ A [claim](compact-mark.md) matched addresses, and the agent copied each visit in
 - The collector then names the addresses and the fingerprint of each of its leaves. Those are the trace's own, because a leave enters the log only through a join. Silence counts only under a confirmed key.
   A watermark repeats the requirement, so a lost status cannot turn uncopied visits into a loss. A collector of 0.4.0 gets a gap instead.
 - A claim that other clients can match is **shared**: behind a source NAT with a wildcard port, or with a source prefix. Its deliveries are listed and followed only once their keys are named.
-- A short connection's reply precedes its key. With 5 or more tuples at a hop, a shared delivery is therefore followed at once if no other trace's claim matches it. The collector leaves out a reply whose client no request of the trace had.
+- A short connection's reply precedes its key. Once a flow has 5 tuples, and two of its connections have ended before their keys, a shared delivery is therefore followed at once if no other trace's claim matches it.
+  The first version needed only the tuples, and an independent, model-run test saw about 3 foreign replies marked in 3 of 55 runs.
+  The collector leaves out a reply whose client no request of the trace had.
   Between another trace's first mark and its claim, a few of its replies can still be marked. Without this exception, short connections behind a NAT would have no sample of replies at all.
 - A replayed visit leaves the unclaimed ones, and the oldest gives way once it is 10 s old. Until then a peer's further visits count as unmarked, because a device may give every packet the mark.
 

@@ -133,10 +133,10 @@ func TestCompetingTracesNameALossyCompactLinkInALargeFailoverGroup(t *testing.T)
 func TestManyTracesOfOneFlowOverCompactLinks(t *testing.T) {
 	const traceCount = 12
 	for fault, expected := range map[string]string{
-		"":                                              "outcome=no_loss",
-		"kind=drop switch_id=b probability=0.5":         "outcome=dropped forward_site=b",
-		"kind=drop switch_id=c reason=acl_deny":         "outcome=denied forward_site=c",
-		"kind=drop switch_id=b on_link":                 "outcome=dropped forward_site=b>c",
+		"":                                      "outcome=no_loss",
+		"kind=drop switch_id=b probability=0.5": "outcome=dropped forward_site=b",
+		"kind=drop switch_id=c reason=acl_deny": "outcome=denied forward_site=c",
+		"kind=drop switch_id=b on_link":         "outcome=dropped forward_site=b>c",
 		"kind=drop switch_id=b on_link probability=0.3": "outcome=dropped forward_site=b>c",
 	} {
 		script := "settings seed=1 arm_ahead\nflow reply packets_per_second=600\n stage switch_ids=a link=vxlan\n stage switch_ids=b has_source_nat link=vxlan\n stage switch_ids=c\n"
