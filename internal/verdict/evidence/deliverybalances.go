@@ -63,9 +63,31 @@ func (s *summarizer) addDeliveryBalances() {
 	if forward := s.countEntries(pb.Direction_forward, fact.DistantPast); forward.markCount > 0 {
 		s.addDeliveryBalance(pb.Direction_forward, &forward)
 		if reply := s.countEntries(pb.Direction_reply, s.findFirstMarkTime()); reply.markCount > 0 {
+			reply.packetCount += s.countMissedReplies(&forward, reply.start)
 			s.addDeliveryBalance(pb.Direction_reply, &reply)
 		}
 	}
+}
+
+// countMissedReplies estimates the replies that entered at a port after startTime and before their sampler had opened there, as
+// those to a burst do. It takes one for each request, beyond the requests that the marks stand for.
+func (s *summarizer) countMissedReplies(forward *entryCounts, startTime int64) (replyCount float64) {
+	for _, port := range s.listCountedPorts(pb.Direction_forward, forward) {
+		epoch := s.log.epochs[port.epochIndex]
+		for _, sampler := range epoch.Watermark().GetSamplers() {
+			if sampler.GetSamplerId() >= uint64(len(s.evidence.GetOrigins())) || sampler.OpenTime == nil || port.marks[0].entryTime < startTime {
+				continue
+			}
+			origin := s.evidence.Origins[sampler.GetSamplerId()]
+			hasReplies := sampler.GetHasMissedReplies() || (!origin.GetFollowsDeliveries() && sampler.GetMatchedCount() > 0)
+			if origin.GetDirection() == pb.Direction_reply && origin.GetPort() == port.port && hasReplies {
+				representedCount := (1 + port.countMarks(port.marks[0].time, sampler.GetOpenTime())) * forward.packetCount / forward.markCount
+				replyCount += max(0, s.countEarlyDeliveries(&port, sampler.GetOpenTime())-representedCount)
+				break
+			}
+		}
+	}
+	return replyCount
 }
 
 // findFirstMarkTime returns when the trace marked its first packet, discovery packets included.

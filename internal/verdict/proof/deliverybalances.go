@@ -27,7 +27,11 @@ func IsUndeliveredDetail(detail string) bool { return strings.HasSuffix(detail, 
 // The marks of a wildcard say nothing about its connections without one. Those must be counted at their delivery.
 var deliveriesBalanced = premise[directionQuestion]{"DeliveriesBalanced", pb.InconclusiveReason_sample_incomplete, func(q *directionQuestion) fact.Result {
 	balance := q.findDeliveryBalance(q.sample.Direction)
+	requests := q.findDeliveryBalance(pb.Direction_forward)
 	switch {
+	case q.sample.Direction == pb.Direction_reply && requests != nil && !isWithinStatedLimit(requests, q.Samples[0].CountPackets(pb.Fate_delivered)):
+		// Those requests may have reached a port at which nothing watches for replies.
+		return failUncovered(q.sample.findMarker().Hop, "those to requests that were not counted at their delivery")
 	case balance == nil || isWithinStatedLimit(balance, q.sample.CountPackets(pb.Fate_delivered)):
 		return fact.Result{}
 	case balance.GetUncountedSwitchId() != "":
