@@ -11,7 +11,7 @@ import (
 const (
 	// MinCountedLoss packets are more than can change places with the first and the last mark unnoticed.
 	MinCountedLoss = 3
-	// A deficit that never falls over MinOrderedMarkCount marks shows that packets keep their order.
+	// MinOrderedMarkCount marks over which a deficit never falls show that packets keep their order.
 	MinOrderedMarkCount = 30
 	// Evidence of format 3 shows loss only if one packet in countedLossDivisor is missing.
 	countedLossDivisor = 2000
