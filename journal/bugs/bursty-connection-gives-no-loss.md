@@ -10,4 +10,4 @@
 
 **Tests.** `TestLossOfUnmarkedConnectionsWithholdsNoLossOnAnOffload`, and the reproducer: 0 of 16 traces give `no_loss`, and the deficits are 199 or 200 of the 200 lost packets.
 
-**Cost.** The site is named only if a mark meets the loss, as in 8 of those 16 traces.
+**Cost.** The site is named only if a mark meets the loss, as in 9 of those 16 traces.

@@ -12,4 +12,4 @@
 
 **Cost.** A link that duplicates equal packets is inconclusive too.
 
-**Open.** If a lost mark's only equal, such as its retransmission, arrives with a false mark, there is no surplus, and the mark counts as delivered. In four simulated traces of that case the link was still named.
+**Open.** If a lost mark's only equal, such as its retransmission, arrives with a false mark, there is no surplus, and the mark counts as delivered. None of four simulated traces of that case gave `no_loss`.

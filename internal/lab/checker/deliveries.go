@@ -6,11 +6,13 @@ import (
 	"github.com/curiocloud/hoptrace/internal/lab/ledger"
 )
 
-// hadUnmarkedConnections reports whether the trace is of a wildcard that had enough unmarked packets for a loss.
+// hadUnmarkedConnections reports whether the trace is of a wildcard that had enough unmarked packets for a loss. Replies depend on the requests too.
 func (c *traceCheck) hadUnmarkedConnections(reply bool) bool {
 	selector, err := flow.SelectorFromProto(c.trace.Request.GetFlow())
-	enteredCount := c.index.ListFlowCounts(c.trace, reply).Sum(history.CoverPeriods(c.submitTime, c.readableTime), ledger.Entered, "", "")
-	return (c.hasSeveralConnections() || err != nil || !selector.IsExact()) && !c.limits.Probe && (!c.isFlowCounted() || enteredCount >= c.countMarks(reply)+minLossCount)
+	hasUnmarkedPackets := func(reply bool) bool {
+		return c.index.ListFlowCounts(c.trace, reply).Sum(history.CoverPeriods(c.submitTime, c.readableTime), ledger.Entered, "", "") >= c.countMarks(reply)+minLossCount
+	}
+	return (c.hasSeveralConnections() || err != nil || !selector.IsExact()) && !c.limits.Probe && (!c.isFlowCounted() || hasUnmarkedPackets(reply) || hasUnmarkedPackets(false))
 }
 
 // mayHaveMissedDeliveries reports whether packets of the flow were lost, changed their path, or had several ports to go to.

@@ -229,9 +229,6 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 		if strings.Contains(uncertainty.GetDetail(), "its marks are sparse") {
 			return c.hadSparseMarksOnAWildcard()
 		}
-		if strings.Contains(uncertainty.GetDetail(), "requests that were not counted at their delivery") {
-			return c.hadUnmarkedConnections(false)
-		}
 		if strings.Contains(uncertainty.GetDetail(), "connections without a mark") {
 			return c.hadUnmarkedConnections(reply)
 		}

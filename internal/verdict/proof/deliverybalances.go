@@ -31,7 +31,7 @@ var deliveriesBalanced = premise[directionQuestion]{"DeliveriesBalanced", pb.Inc
 	switch {
 	case q.sample.Direction == pb.Direction_reply && requests != nil && !isWithinStatedLimit(requests, q.Samples[0].CountPackets(pb.Fate_delivered)):
 		// Those requests may have reached a port at which nothing watches for replies.
-		return failUncovered(q.sample.findMarker().Hop, "those to requests that were not counted at their delivery")
+		return failUncovered(q.sample.findMarker().Hop, "those on connections without a mark, whose requests were not counted at a delivery")
 	case balance == nil || isWithinStatedLimit(balance, q.sample.CountPackets(pb.Fate_delivered)):
 		return fact.Result{}
 	case balance.GetUncountedSwitchId() != "":
