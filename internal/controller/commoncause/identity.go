@@ -17,7 +17,8 @@ func HashIncident(cause *pb.CommonCause, site *pb.LossSite, unproven *pb.Uncerta
 	if site.GetReceiverNicDropped() {
 		senderID = ""
 	}
-	identity := []any{drop.GetReason(), drop.GetRuleGroup(), drop.GetRuleId(), cause.GetScope(), cause.GetSymptom(), cause.GetSwitchId(), cause.GetZone(), cause.GetRack()}
+	// Tickets and links have the hashes of groups, so the order of their fields is fixed.
+	identity := []any{cause.GetScope(), cause.GetSymptom(), cause.GetSwitchId(), cause.GetZone(), cause.GetRack(), drop.GetReason(), drop.GetRuleGroup(), drop.GetRuleId()}
 	switch {
 	case cause == nil:
 		identity = append(identity, site.GetKind(), site.GetSwitchId(), senderID, unproven.GetReason(), unproven.GetSwitchId())

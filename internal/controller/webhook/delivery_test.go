@@ -185,6 +185,24 @@ func TestRefusedEventHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+func TestMoreRefusedEventsThanAreKeptHoldUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const refusedCount = 2*maxRefusedCount + 500
+		system, lastID := newTestSystem(t), "verdict_"+strconv.Itoa(refusedCount)
+		system.getStatus = func(_, eventID string) int {
+			return map[bool]int{true: http.StatusOK, false: http.StatusUnprocessableEntity}[eventID == lastID]
+		}
+		system.startController("first")
+		time.Sleep(time.Second)
+		for count := 500; count < refusedCount; count += 500 {
+			system.change(time.Second, func() { system.verdictCount = count })
+		}
+		system.change(time.Second, func() { system.verdictCount = refusedCount })
+		system.change(time.Minute, func() { system.verdictCount = refusedCount + 1 })
+		system.expectAcceptedIDs(lastID)
+	})
+}
+
 func TestCursorFromBeforeARestoreIsReportedAndRewound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		system := newTestSystem(t)

@@ -2,13 +2,13 @@ package webhook
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/curiocloud/hoptrace/internal/util/contexttime"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -17,10 +17,12 @@ import (
 const (
 	// minRefusalCount refusals take about a minute.
 	minRefusalCount = 8
-	// At maxRefusedCount refused events, later ones wait.
+	// Beyond maxRefusedCount, a refused event is not kept in memory. It is read again from the cursor.
 	maxRefusedCount = 4096
 	maxRefusalDelay = time.Minute
 )
+
+var errRefusedEventsNotKept = errors.New("the destination has refused more events than are kept in memory; they are read again")
 
 type refusedEvent struct {
 	event
@@ -35,6 +37,8 @@ type eventBatch struct {
 	cursor         []byte
 	acceptedHashes []uint64
 	refused        []*refusedEvent
+	// hasOverflow is set if the batch has refused events that are not in refused.
+	hasOverflow bool
 }
 
 // outbox moves the cursor of a lease past the events that are accepted or skipped.
@@ -56,27 +60,27 @@ func newOutbox(sender *sender, held *lease) *outbox {
 	return o
 }
 
-// deliver sends events, which lead up to cursor, and repeats the refused events that are due.
+// deliver sends events, which lead up to cursor, and repeats the refused events that are due. A full outbox still sends events, because
+// only an accepted one lets it skip others.
 func (o *outbox) deliver(ctx context.Context, cursor []byte, events []event) error {
 	if len(o.batches) == 0 || len(o.batches[len(o.batches)-1].refused) > 0 {
 		o.batches = append(o.batches, &eventBatch{})
 	}
-	batch := o.batches[len(o.batches)-1]
+	batch, isFull := o.batches[len(o.batches)-1], o.countRefused() >= maxRefusedCount
 	batch.cursor, o.hasStarted = cursor, true
 	if err := o.sendFirstTime(ctx, batch, events); err != nil {
 		return err
 	}
-	for {
-		if err := o.repeatRefused(ctx); err != nil {
-			return err
-		}
-		if o.advanceCursor(); o.countRefused() < maxRefusedCount {
-			return nil
-		}
-		if !contexttime.Sleep(ctx, firstRetryDelay) {
-			return ctx.Err()
-		}
+	if len(batch.refused) > 0 && (isFull || batch.hasOverflow) {
+		batch.refused, batch.hasOverflow = nil, true
 	}
+	if err := o.repeatRefused(ctx); err != nil {
+		return err
+	}
+	if o.advanceCursor(); len(o.batches) > 0 && o.batches[0].hasOverflow {
+		return errRefusedEventsNotKept
+	}
+	return nil
 }
 
 func (o *outbox) sendFirstTime(ctx context.Context, batch *eventBatch, events []event) error {
@@ -159,7 +163,7 @@ func (o *outbox) repeatBatch(ctx context.Context, batch *eventBatch, isFull bool
 
 func (o *outbox) advanceCursor() {
 	var cursor []byte
-	for len(o.batches) > 0 && len(o.batches[0].refused) == 0 {
+	for len(o.batches) > 0 && len(o.batches[0].refused) == 0 && !o.batches[0].hasOverflow {
 		cursor, o.batches = o.batches[0].cursor, o.batches[1:]
 	}
 	if cursor == nil {

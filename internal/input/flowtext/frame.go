@@ -20,14 +20,21 @@ func removeFrame(text string) string {
 	}
 	hasBars := !slices.ContainsFunc(lines, func(line string) bool { return !strings.HasPrefix(strings.TrimLeft(line, " "), "|") })
 	isBorder := func(character rune) bool { return isBoxDrawing(character) || hasBars && character == '|' }
+	var borderedIndexes []int
 	for index, line := range lines {
 		if trimmed := strings.TrimLeft(line, " "); strings.IndexFunc(trimmed, isBorder) == 0 {
 			line = strings.TrimLeftFunc(trimmed, isBorder)
 		}
 		if trimmed := strings.TrimRight(line, " "); strings.TrimRightFunc(trimmed, isBorder) != trimmed {
-			line = strings.TrimRight(strings.TrimRightFunc(trimmed, isBorder), " ")
+			line, borderedIndexes = strings.TrimRightFunc(trimmed, isBorder), append(borderedIndexes, index)
 		}
 		lines[index] = line
+	}
+	// A line with more padding than another one was not cut at the border, and keeps a space that says so.
+	for len(borderedIndexes) > 0 && !slices.ContainsFunc(borderedIndexes, func(index int) bool { return !strings.HasSuffix(lines[index], " ") }) {
+		for _, index := range borderedIndexes {
+			lines[index] = lines[index][:len(lines[index])-1]
+		}
 	}
 	for !slices.ContainsFunc(lines, func(line string) bool { return !strings.HasPrefix(line, " ") }) {
 		for index := range lines {

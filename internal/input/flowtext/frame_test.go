@@ -63,3 +63,29 @@ func TestProtocolIsTakenFromAFieldAndNeverInvented(t *testing.T) {
 		t.Errorf("the notices are %q with error %v, expected none about SCTP", result.Notices, err)
 	}
 }
+
+func TestNumberAtTheStartOfTheNextLineJoinsNoPort(t *testing.T) {
+	const flow, first = "tcp 10.0.1.5:41234 -> 10.0.2.9:443", "Our monitoring reports loss since this morning on tcp 10.0.1.5:41234 -> 10.0.2.9:443"
+	for text, isRefusable := range map[string]bool{
+		first + "\n2 of our customers are affected":              true,
+		"    " + first + "\n    2 of our customers are affected": true,
+		fmt.Sprintf("| %-90s |\n| %-90s |", first, "2 of our customers are affected, and they are calling every hour to ask when it will be fixed"): false,
+	} {
+		if result, err := Parse(text); err == nil && result.Selector.String() != flow || err != nil && !isRefusable {
+			t.Errorf("%q gives %s with error %v, expected %s", text, result.Selector, err, flow)
+		}
+	}
+}
+
+func TestValuesThatAgreeWithTheFlowAreAccepted(t *testing.T) {
+	for text, expected := range map[string]string{
+		"src net 10.0.1.0/24\nIP 10.0.1.5.51514 > 10.0.2.9.443: Flags [S]":       "tcp 10.0.1.5:51514 -> 10.0.2.9:443",
+		"dst=::ffff:10.0.2.9 read tcp 10.0.1.5:51514->10.0.2.9:443: i/o timeout": "tcp 10.0.1.5:51514 -> 10.0.2.9:443",
+		"TCP 10.0.1.5 10.0.2.9 51514 443 bytes_sent=1200":                        "tcp 10.0.1.5:51514 -> 10.0.2.9:443",
+		"2 123456789010 eni-1 10.0.1.5 10.0.1.5 51514 443 6 20 4249 ACCEPT OK":   "tcp 10.0.1.5:51514 -> 10.0.1.5:443",
+	} {
+		if result, err := Parse(text); err != nil || result.Selector.String() != expected {
+			t.Errorf("%q gives %s with error %v, expected %s", text, result.Selector, err, expected)
+		}
+	}
+}

@@ -112,6 +112,9 @@ func listRejoinings(lines []string) []string {
 // isHardWrapped reports whether lines look like one line that a terminal cut at a fixed column.
 func isHardWrapped(lines []string) bool {
 	width, last := len(lines[0]), len(lines)-1
+	if last == 1 && leadingNumber.MatchString(lines[1]) {
+		return false // One break shows no fixed column, and a line of prose may begin with a number.
+	}
 	return width >= minTerminalWidth && len(lines[last]) < width &&
 		!slices.ContainsFunc(lines[:last], func(line string) bool { return len(line) != width })
 }
@@ -149,6 +152,7 @@ func refines(specific, general Result) bool {
 
 var (
 	colorSequence = regexp.MustCompile(`\x1b\[[0-9;]*[mK]`)
+	leadingNumber = regexp.MustCompile(`^\d+[.)%]? `)
 	// quotePrefix matches the markers of a quoted mail or chat message.
 	quotePrefix = regexp.MustCompile(`(?m)^(> ?)+`)
 	spellings   = strings.NewReplacer(

@@ -106,8 +106,9 @@ func findPositionalTuples(tokens []string) []tuple {
 		case isPair && (second == "<-" || second == "from"):
 			found.source, found.destination, found.hasArrow = third, first, true
 			directed = append(directed, found)
-		case !isEndpoint(first), first == second: // Programs such as ping repeat an address that has no name.
-		case isNumber(fourth) && strings.HasPrefix(getToken(index+4), "byte") && isEndpoint(second) && isNumber(third):
+		case !isEndpoint(first):
+		case isEndpoint(second) && isNumber(third) && isNumber(fourth) && slices.Contains([]string{"byte", "bytes"}, getToken(index+4)) && !isNumber(getToken(index+5)):
+		case first == second && (!isNumber(third) || !isNumber(fourth)): // Programs such as ping repeat an address that has no name.
 		case isNumber(second) && third == "->" && isEndpoint(fourth) && !hasPort(first):
 			found.source, found.sourcePort, found.destination, found.hasArrow = first, second, fourth, true
 			found.readTrailingPorts(tokens[index+4:])

@@ -41,12 +41,25 @@ func (t *tuple) checkKeyedAddresses(keyed []tuple) error {
 	for _, stated := range keyed {
 		for _, pair := range [][2]string{{stated.source, t.source}, {stated.destination, t.destination}} {
 			statedAddress, _ := splitEndpoint(pair[0])
-			if address, _ := splitEndpoint(pair[1]); statedAddress != "" && statedAddress != address {
+			if address, _ := splitEndpoint(pair[1]); statedAddress != "" && !containsAddress(statedAddress, address) {
 				return fmt.Errorf("the text gives both %q and %q for one end of the flow: write it as %s", statedAddress, address, example)
 			}
 		}
 	}
 	return nil
+}
+
+// containsAddress reports whether stated, which is an address or a prefix, is address or covers it.
+func containsAddress(stated, address string) bool {
+	parsed, err := netip.ParseAddr(address)
+	if err != nil {
+		return stated == address
+	}
+	if prefix, err := netip.ParsePrefix(stated); err == nil {
+		return prefix.Contains(parsed.Unmap())
+	}
+	other, err := netip.ParseAddr(stated)
+	return err == nil && other.Unmap() == parsed.Unmap()
 }
 
 // resolve validates t. protocols is used if t has no protocol of its own.
