@@ -36,7 +36,7 @@ const (
 	staleBreakpointText = "int3: 0000 [#1]"
 	maxBootCount        = 3
 	// initScript is completed with the modules, the working directory and the command.
-	// Linux 6.12 warns in validate_and_copy_set_tun at the first flow of ovs-vswitchd with a Geneve option, so that warning is ignored.
+	// Linux 6.12 warns when it first copies a Geneve option, such as that of OVN, to tunnel metadata, so those warnings are ignored.
 	initScript = `#!/busybox sh
 for module in %s; do /busybox insmod /$module; done
 /busybox mkdir /lower /upper /work /host
@@ -50,7 +50,7 @@ for module in %s; do /busybox insmod /$module; done
 export PATH=/usr/sbin:/usr/bin:/sbin:/bin TMPDIR=/run HOME=/run
 /busybox chroot /host /usr/bin/env --chdir=%s %s
 status=$?
-if /busybox dmesg | /busybox grep WARNING: | /busybox grep -v validate_and_copy_set_tun; then echo "BUG: the kernel has logged a warning"; status=1; fi
+if /busybox dmesg | /busybox grep WARNING: | /busybox grep -v -e include/net/ip_tunnels.h -e validate_and_copy_set_tun; then echo "BUG: the kernel has logged a warning"; status=1; fi
 echo "` + exitText + `$status"
 /busybox poweroff -f
 `
