@@ -134,8 +134,8 @@ func (p *countedPort) countMarks(start, end int64) (count float64) {
 	return count
 }
 
-// addDeliveries adds the packets of entry that the port p has accepted to total. It returns false if p has marks that neither its
-// counter covers nor may stand for it.
+// addDeliveries adds the packets of entry that the port p has accepted to total. It returns false if its counter started too late, or
+// was not read for too long, to cover the period.
 func (s *summarizer) addDeliveries(total *deliveryCount, p *countedPort, entry *entryCounts) (isCounted bool) {
 	// The first and the last mark relate the two clocks, and account for the delay of the path.
 	first, last := p.marks[0], p.marks[len(p.marks)-1]
@@ -166,7 +166,7 @@ func (s *summarizer) addDeliveries(total *deliveryCount, p *countedPort, entry *
 		estimatedCount += packetsPerMark * p.countMarks(startTime, armingEnd)
 	}
 	total.packetCount, total.estimatedCount = total.packetCount+countedCount+estimatedCount, total.estimatedCount+estimatedCount
-	return hasEnded || p.countMarks(armingEnd+1, countedStart)+p.countMarks(countedEnd+1, endTime) == 0
+	return hasEnded || (armingEnd == countedStart && countedEnd == endTime)
 }
 
 // countEarlyDeliveries returns the packets that the flow counters of p had counted by armedTime.
