@@ -32,7 +32,12 @@ The first reproducer limited the gateway to 1.35 times the CPU time that it used
 
 `limits/marks-overload-busy-gateway` has 100 interactive traces that mark 12,000 packets a second, through a gateway with 60% of CPU time to spare.
 
-RESULTS
+| 4 cores of a busy VM | runs | packets dropped | marks | outcomes |
+|---|---|---|---|---|
+| 0.4.0 | 3 | 12,400 to 16,603 | 100,000 | All `dropped` |
+| With the divisor | 4 | 0 | 21,805 to 38,706 | All `no_loss` |
+
+`hot-gateway-vxlan --scale 0.2 --seed 71003` overloads no switch on those cores. It was 100% conclusive, with an excess p99 of 0.32 s, and lost no datagram.
 
 ## Cost
 
