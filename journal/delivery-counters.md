@@ -36,3 +36,4 @@ The forwarding rate was not measured. A packet that leaves for a port costs a fu
 - A sample that ends within 2 s of its first delivery, before a counter is read, still rests on its marks.
 - An offload ignores the filter, so its flow counters are taken to cover the packets that pass it.
 - Other flows can match a counter. A surplus shows that, unless a loss of the same size cancels it.
+- A burst that passes before the counter starts is unverified, so a healthy flow of a few bursts can be inconclusive: 4 of 700 schedules of the situation `burst_loss` had such a trace.

@@ -233,7 +233,7 @@ func (c *traceCheck) isReasonTrue(uncertainty *pb.Uncertainty, hop *hopTruth, re
 			return c.hadUnmarkedConnections(reply)
 		}
 		if strings.Contains(uncertainty.GetDetail(), "not counted at any port that delivered a mark") {
-			return c.hadUnmarkedConnections(reply) && c.mayHaveMissedDeliveries(reply)
+			return c.hadUnmarkedConnections(reply) && c.mayHaveMissedDeliveries(uncertainty.GetDetail(), reply)
 		}
 		return c.countMarks(reply) < c.limits.PacketCap || c.hadMarkingPause(reply) || c.hasOriginWithoutSampler(hop, reply) ||
 			c.hadUnaccountedPackets(uncertainty, reply) || c.hadExhaustedSampler(reply) ||

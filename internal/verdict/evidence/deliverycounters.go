@@ -140,6 +140,10 @@ func (s *summarizer) addDeliveries(total *deliveryCount, p *countedPort, entry *
 	// The first and the last mark relate the two clocks, and account for the delay of the path.
 	first, last := p.marks[0], p.marks[len(p.marks)-1]
 	startTime, endTime := first.time-(first.entryTime-entry.start), last.time+(entry.end-last.entryTime)
+	for _, mark := range p.marks {
+		// Later packets may have overtaken a first mark that was delayed.
+		startTime = min(startTime, mark.time-(mark.entryTime-entry.start))
+	}
 	countedStart, countedEnd, hasEnded := endTime, endTime, s.hasEnded(s.log.epochs[p.epochIndex])
 	var countedCount float64
 	if len(p.readings) > 0 {
