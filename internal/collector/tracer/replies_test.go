@@ -14,6 +14,7 @@ import (
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/collector/tracer"
+	"github.com/curiocloud/hoptrace/internal/testutil/expectedfailure"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -287,6 +288,9 @@ func TestStreamOfABackendAtAnotherPortWithholdsNoLoss(t *testing.T) {
 	})
 	checkVerdict(t, func(hop *chainSwitch, _ flow.Tuple) {
 		hop.Discard(agent.Visit{}, &agent.Drop{Reason: pb.DropReason_acl_deny}, stream)
+	})
+	expectedfailure.Run(t, "a stream that is lost whole before the client's switch reaches no counter", func(t testing.TB) {
+		checkVerdict(t, func(hop *chainSwitch, reply flow.Tuple) { hop.ArriveFromPort(1, &agent.Packet{Flow: reply, Size: 100}) })
 	})
 }
 

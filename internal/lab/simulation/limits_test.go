@@ -43,6 +43,21 @@ func TestEarlyEndStatesAPeriodBeforeTheLossOfALaterSite(t *testing.T) {
 	}
 }
 
+func TestVerySlowLinkAndLaterSiteGetTheirTrueVerdicts(t *testing.T) {
+	runKnownIssues(t, map[string]knownIssue{
+		"a link that delays packets by 30 s is named": {
+			script:  "flow packets_per_second=10\n" + twoHosts + forwardTraceLine,
+			trigger: "network-fault kind=delay switch_id=a id=slow on_link delay=30s\n", expectedCause: "site between a and b",
+		},
+		"an early end omits a site whose loss begins later in the window": {
+			script: "flow packets_per_second=50\n" + twoHosts + " stage switch_ids=c\n" + strings.Replace(forwardTraceLine, "=30 ", "=10 ", 1) +
+				"network-fault kind=drop switch_id=b id=later probability=0.5 start=25s\n",
+			trigger:         "network-fault kind=drop switch_id=c id=earlier probability=0.2\n",
+			expectedVerdict: "trace-1 forward_site=b", expectedCause: "outcome=dropped forward_site=c",
+		},
+	})
+}
+
 func TestLossRateIsGivenOnlyByCompleteCounts(t *testing.T) {
 	const script = "flow pattern=poisson packets_per_second=20\n" + twoHosts + forwardTraceLine + "network-fault kind=drop switch_id=a id=loss probability=0.2\n"
 	const caveat = "marks do not give the flow's loss rate"

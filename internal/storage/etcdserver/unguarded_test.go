@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/curiocloud/hoptrace/internal/testutil/expectedfailure"
 	"github.com/curiocloud/hoptrace/internal/testutil/testrequire"
 )
 
@@ -32,8 +33,7 @@ func (m *testMember) resume() {
 	}()
 }
 
-// This test and the next assert limits that docs/limits.md states.
-func TestResumedMemorySnapshotPassesTheDiskGuard(t *testing.T) {
+func TestResumedMemorySnapshotLosesNoKey(t *testing.T) {
 	cluster, members := startTestCluster(t, 3)
 	holder, resumed, lagging := members[0], members[1], members[2]
 	restoreSnapshot := saveOldDisk(resumed)
@@ -47,9 +47,11 @@ func TestResumedMemorySnapshotPassesTheDiskGuard(t *testing.T) {
 	client := resumed.server.NewClient()
 	defer client.Close()
 	keyCount := countKeys(t, client)
-	if keyCount != 0 {
-		t.Errorf("the cluster has %d keys, expected none, because only the stopped member has them", keyCount)
-	}
+	expectedfailure.Run(t, "a member that resumes from a memory snapshot votes without the disk guard", func(t testing.TB) {
+		if keyCount != cluster.keyCount {
+			t.Errorf("the cluster has %d keys, expected %d", keyCount, cluster.keyCount)
+		}
+	})
 }
 
 func TestOnlyMemberKeepsTheValueBesideDamagedMetadata(t *testing.T) {
@@ -73,7 +75,13 @@ func TestOnlyMemberKeepsTheValueBesideDamagedMetadata(t *testing.T) {
 	defer client.Close()
 	response, err := client.Get(t.Context(), testKeyPrefix)
 	testrequire.NoError(t, err)
-	if entry := response.Kvs[0]; entry.Version != 1^4 || string(entry.Value) != "value" {
-		t.Errorf("the key has version %d and value %q, expected the damaged version and the intact value", entry.Version, entry.Value)
+	entry := response.Kvs[0]
+	if string(entry.Value) != "value" {
+		t.Errorf("the key has the value %q, expected the intact one", entry.Value)
 	}
+	expectedfailure.Run(t, "a cluster of one does not detect damage to etcd's metadata", func(t testing.TB) {
+		if entry.Version != 1 {
+			t.Errorf("the key has version %d, expected 1", entry.Version)
+		}
+	})
 }
