@@ -35,6 +35,7 @@ type storedRecords struct {
 // checkAttachment checks that each record that a hop generated and could deliver is in the evidence or among the
 // late records, exactly once.
 func (c *traceCheck) checkAttachment() {
+	c.checkWatermarks()
 	stored := c.collectStoredRecords()
 	if stored.inventedCount > 0 {
 		c.addFinding(UnattachedRecord, stored.inventedCount, "%d stored records were never generated", stored.inventedCount)

@@ -31,6 +31,13 @@ func TestCheckAttachment(t *testing.T) {
 		{"attached", delivered, func(f *fixture) { omit(f); attach(f) }, ""},
 		{"in the evidence and attached", delivered, attach, "1 are stored twice"},
 		{"attached twice", delivered, func(f *fixture) { omit(f); attach(f); attach(f) }, "1 are stored twice"},
+		{"never fetched behind a compact link", delivered, func(f *fixture) {
+			f.sendCompactMarks("a", "b")
+			withholdRecords(nil)(f)
+		}, notStored},
+		{"only another trace's record is not fetched behind a compact link", delivered, addForeignRecord(ledger.Record{}, 0), ""},
+		{"a watermark after another trace's record", delivered, addForeignRecord(ledger.Record{HandoverNumber: 1, Kind: ledger.ForeignKind}, 1), ""},
+		{"a watermark after another trace's record that was never fetched", delivered, addForeignRecord(ledger.Record{}, 1), "1 were never handed over"},
 		{"invented", delivered, func(f *fixture) { f.trace.Final.Evidence.Epochs[1].Sequences[0].Count++ }, "never generated"},
 		{"in a gap", delivered, func(f *fixture) {
 			omit(f)
@@ -102,6 +109,17 @@ func TestCheckAttachment(t *testing.T) {
 			f.hops["b"].Collectors, f.trace.Final.Evidence.Events = nil, []*pb.Event{{Peer: "b"}}
 		}, "1 are not stored"},
 	})
+}
+
+// addForeignRecord puts b behind a compact link, and gives it record after its own. Its watermark in the evidence counts coveredCount more than those.
+func addForeignRecord(record ledger.Record, coveredCount uint32) func(*fixture) {
+	return func(f *fixture) {
+		f.sendCompactMarks("a", "b")
+		epoch := f.getEpoch("b")
+		epoch.Records = append(epoch.Records, record)
+		epoch.Handovers[0].WatermarkRecordCount++
+		f.trace.Final.Evidence.Epochs[1].Watermark = &pb.Watermark{RecordCount: 2*packetCount + coveredCount}
+	}
 }
 
 func makeFaultAtB(kind faults.Kind, startSecond, endSecond float64) *faults.Fault {

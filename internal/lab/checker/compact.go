@@ -16,7 +16,7 @@ import (
 // packet which arrived with the compact mark needs the leave of the previous hop, and its own arrive.
 func (c *traceCheck) isAttributable(hop *hopTruth, epoch *epochTruth, sequence int, stored *storedRecords) bool {
 	if sequence >= len(epoch.Records) || epoch.Records[sequence].HandoverNumber == 0 {
-		return !hop.mayHaveCompactVisits()
+		return !hop.mayHaveCompactVisits() || c.hasUnfetchedVisit(hop, epoch.recordTimes[sequence], stored)
 	}
 	record := epoch.Records[sequence]
 	if record.Kind == ledger.ForeignKind {
@@ -36,11 +36,46 @@ func (c *traceCheck) isAttributable(hop *hopTruth, epoch *epochTruth, sequence i
 			return true
 		}
 		isArrive := record.Kind == uint8(arrival.Action.GetRecordKind())
-		hasLeave := p.has(func(sent *event) bool {
-			return sent.Action == ledger.Sent && sent.IsCompact && arrival.receives(sent) && stored.hasAllRecords(p, sent, packetID)
-		})
-		return !hasLeave || (!isArrive && !stored.hasAllRecords(p, arrival, packetID))
+		return !stored.hasCompactLeave(p, arrival, packetID) || (!isArrive && !stored.hasAllRecords(p, arrival, packetID))
 	})
+}
+
+// hasUnfetchedVisit reports whether a packet with a stored leave had arrived at hop by recordTime with the compact mark, and hop
+// never handed over the record of that arrival. The trace of a record is unknown until it is fetched, so each one is then due.
+func (c *traceCheck) hasUnfetchedVisit(hop *hopTruth, recordTime ledger.Time, stored *storedRecords) bool {
+	for packetID := range c.packets {
+		if p := &c.packets[packetID]; p.has(func(arrival *event) bool {
+			return arrival.hop == hop && arrival.Action == ledger.Arrived && arrival.IsCompact && arrival.time <= recordTime &&
+				arrival.getHandoverTime(packetID) == never && stored.hasCompactLeave(p, arrival, packetID)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasCompactLeave reports whether the records of the send that caused arrival are stored, and it had the compact mark.
+func (s *storedRecords) hasCompactLeave(p *packetTruth, arrival *event, packetID int) bool {
+	return p.has(func(sent *event) bool {
+		return sent.Action == ledger.Sent && sent.IsCompact && arrival.receives(sent) && s.hasAllRecords(p, sent, packetID)
+	})
+}
+
+// checkWatermarks checks that the hop had handed over each record or gap before a watermark of the evidence. That includes the
+// records of other traces' packets, which the evidence omits.
+func (c *traceCheck) checkWatermarks() {
+	for _, stated := range c.trace.Final.GetEvidence().GetEpochs() {
+		epoch, missingCount := c.getHop(stated.GetSwitchId()).findEpoch(stated.GetEpoch()), 0
+		for sequence := range int(stated.GetWatermark().GetRecordCount()) {
+			if epoch == nil || epoch.getHandoverTime(sequence) == never {
+				missingCount++
+			}
+		}
+		if missingCount > 0 {
+			c.addFinding(UnattachedRecord, missingCount, "the evidence has a watermark of %s after %d records, of which %d were never handed over",
+				stated.GetSwitchId(), stated.GetWatermark().GetRecordCount(), missingCount)
+		}
+	}
 }
 
 // isCompactMarkUnread reports whether e sends the compact mark to a switch that does not read it.
