@@ -14,7 +14,7 @@ from typing import Any
 from hoptrace_audit.archiverun import run_archive
 from hoptrace_audit.bulkrun import run_bulk
 from hoptrace_audit.faultrun import (ALL_FAULTS_PLAN, BACKLOG_PLAN, COMPACT_PLAN, HEALTH_PLAN, LATE_RECORD_PLAN, PEAK_PLAN, PROBE_PLAN, PROCESS_PLAN,
-                                     RARE_LOSS_PLAN, RESTART_PLAN, SWITCH_CLOCK_PLAN, TICKET_PLAN, TRAFFIC_PLAN, run_faults)
+                                     RARE_LOSS_PLAN, RESTART_PLAN, SHORT_COMPACT_PLAN, SWITCH_CLOCK_PLAN, TICKET_PLAN, TRAFFIC_PLAN, run_faults)
 from hoptrace_audit.hostrun import run_real_hosts
 from hoptrace_audit.operatorrun import run_operator_tasks, run_wrong_clock
 from hoptrace_audit.overloadrun import run_overload
@@ -37,6 +37,7 @@ RUNS: dict[str, tuple[Any, ...]] = {
     "late-records": (run_faults, LATE_RECORD_PLAN, "ahead"), "peak": (run_faults, PEAK_PLAN, "ahead"),
     "switch-clocks": (run_faults, SWITCH_CLOCK_PLAN, "ahead"), "compact-ahead": (run_faults, COMPACT_PLAN, "ahead"),
     "compact-per-trace": (run_faults, COMPACT_PLAN, "per-trace"), "rare-loss": (run_faults, RARE_LOSS_PLAN, "ahead"),
+    "compact-short": (run_faults, SHORT_COMPACT_PLAN, "ahead"),
     "zone-loss": (run_zone_loss,), "bulk": (run_bulk,), "support": (run_support,), "real-hosts": (run_real_hosts,),
 }
 

@@ -6,8 +6,8 @@ from histories import FLOW, SECOND, CheckTestCase, build_site_verdict, build_tra
 from hoptrace_audit import checks_explanation, checks_verdict
 from hoptrace_audit.record import Json
 
-SENDER: Json = {"switch_id": "router-1", "confirmed": True, "clock_samples": [{}]}
-RECEIVER: Json = {**SENDER, "switch_id": "router-3", "armed_since": SECOND, "watermark": {"time": 4 * SECOND}}
+SENDER: Json = {"switch_id": "router-1", "confirmed": True, "clock_samples": [{}], "sequences": [{"count": 1}]}
+RECEIVER: Json = {**SENDER, "switch_id": "router-3", "sequences": [], "armed_since": SECOND, "watermark": {"time": 4 * SECOND}}
 # Changes of RECEIVER, each of which breaks a premise for the packets that left from 2 s to 3 s.
 BROKEN_PREMISES: dict[str, Json] = {
     "not confirmed": {"confirmed": False}, "armed late": {"armed_since": 2 * SECOND + 1}, "an early watermark": {"watermark": {"time": 3 * SECOND - 1}},
@@ -47,12 +47,23 @@ class EvidenceChecksTest(CheckTestCase):
                                                                                {"switch_id": "router-2", "packet_count": 1}])})
 
     def test_site_evidence_of_a_compact_link(self) -> None:
-        missing_record = BROKEN_PREMISES["a missing record"]
-        accepted = {"proven": build_link_entries(), "a visit of another trace": build_link_entries(missing_record)}
-        self.assert_results(checks_verdict.check_site_evidence, accepted, {
-            **{name: build_link_entries(fields) for name, fields in BROKEN_PREMISES.items() if fields is not missing_record},
+        def build_entries(omitted_count: int) -> list[Json]:
+            return build_link_entries({"watermark": {"time": 4 * SECOND, "record_count": 500}, "omitted_sequences": [{"count": omitted_count}]})
+
+        self.assert_results(checks_verdict.check_site_evidence, {"proven": build_link_entries(), "visits of other traces": build_entries(500)}, {
+            **{name: build_link_entries(fields) for name, fields in BROKEN_PREMISES.items()},
             **{name: build_link_entries(mark_check=name) for name in ("claim_awaited", "claim_incomplete", "compact_mark_unread", "only_marked_lost")},
-            "a missing record with the 16-byte mark": build_link_entries(missing_record, has_compact_mark=False)})
+            "0 of 500 records": build_entries(0), "499 of 500 records": build_entries(499),
+            "a missing record with the 16-byte mark": build_link_entries(BROKEN_PREMISES["a missing record"], has_compact_mark=False)})
+
+    def test_omitted_sequences_do_not_stand_for_the_records_of_a_trail(self) -> None:
+        def build_entries(field_name: str) -> list[Json]:
+            receiver = {**RECEIVER, "watermark": {"time": 4 * SECOND, "record_count": 1}, field_name: [{"count": 1}]}
+            return build_trace(build_site_verdict("at_hop", "router-1", "router-3"), evidence={
+                "epochs": [SENDER, receiver], "events": [{"kind": "leave", "peer": "router-3"}, {"kind": "arrive"}],
+                "trails": [{"packet_ids": encode_bitmap([0]), "steps": [{"first_time": 0}, {"event_index": 1, "epoch_index": 1, "first_time": 0}]}]})
+
+        self.assert_results(checks_verdict.check_site_evidence, {"held": build_entries("sequences")}, {"omitted": build_entries("omitted_sequences")})
 
     def test_compact_marks(self) -> None:
         granted, other = ([{"kind": "compact_marks", "flow": "flow", "granted_count": 5, "other_count": count}] for count in (0, 1))

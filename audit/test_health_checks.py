@@ -1,7 +1,7 @@
 """The checks of switch health, early ends and retention."""
 
-from histories import FLOW, CheckTestCase, build_call, build_fault, build_site_verdict, build_trace
-from hoptrace_audit import checks_api, checks_health
+from histories import FLOW, SECOND, CheckTestCase, build_call, build_fault, build_site_verdict, build_trace
+from hoptrace_audit import checks_api, checks_health, lab
 from hoptrace_audit.record import Json
 
 KILL = "kill switch=router-3 duration=100s"
@@ -14,6 +14,12 @@ def build_poll(time: float, *switches: Json) -> Json:
 
 def build_late_packets(start: float, end: float) -> Json:
     return {"kind": "late_packets", "flow": "flow", "intervals": [[start, end]]}
+
+
+def build_unreachable_trace(end_cause: str, duration: str, *address_periods: Json) -> list[Json]:
+    cause = {"reason": "hop_unreachable", "switch_id": "router-3", "unreachable_duration": duration}
+    return build_trace({"outcome": "inconclusive", "end_cause": end_cause, "directions": [{"cause": cause}]},
+                       evidence={"epochs": [{"watermark": {"address_periods": address_periods}}]})
 
 
 class HealthChecksTest(CheckTestCase):
@@ -30,14 +36,28 @@ class HealthChecksTest(CheckTestCase):
         })
 
     def test_restart_before_the_trace(self) -> None:
-        def build_entries(detail: str, kill_time: float) -> list[Json]:
+        def build_entries(kill_time: float, detail: str = "a late packet with the compact mark may be of another trace", **leave: object) -> list[Json]:
+            """One link follows router-3, so its doubt lasts 5 s and FAULT_AFTERMATH."""
             cause = {"reason": "hop_restarted", "switch_id": "router-3", "detail": detail}
-            return [*build_trace({"directions": [{"cause": cause}]}), build_fault("kill switch=router-3 duration=1s", kill_time)]
+            evidence = {"transit_bound": SECOND, "events": [{"kind": "leave", "peer": "host-2", "has_compact_mark": True, **leave}]}
+            return [*build_trace({"directions": [{"direction": "forward", "cause": cause}]}, evidence=evidence),
+                    build_fault("kill switch=router-3 duration=1s", kill_time)]
 
-        doubt = "a late packet with the compact mark may be of another trace"
-        self.assert_results(checks_health.check_switch_reasons, {"doubt": build_entries(doubt, -50)}, {
-            "no doubt": build_entries("", -50), "an old restart": build_entries(doubt, -100),
+        self.assert_results(checks_health.check_switch_reasons, {"doubt": build_entries(-13)}, {
+            "no doubt": build_entries(-13, ""), "an old restart": build_entries(-15), "no compact link": build_entries(-13, has_compact_mark=False),
+            "a compact link before the switch": build_entries(-13, peer="router-3"),
         })
+
+    def test_health_polls(self) -> None:
+        self.assert_results(checks_health.check_health_polls, {"an empty listing": [build_poll(4)]},
+                            {"no answer": [], "a healthy switch": [build_poll(4, {"switch_id": "host-1", "duration": "2s"})]})
+
+    def test_panics(self) -> None:
+        def build_entries(log: str) -> list[Json]:
+            return [{"kind": "lab_exit", "exit_code": 0, "log": "", "panics": lab.PANIC.findall(log)}]
+
+        self.assert_results(checks_api.check_lab_health, {"a name with the word": build_entries('{"msg":"starting","name":"panic: 1"}')}, {
+            "a crash": build_entries("\npanic: nil map\n"), "a contained panic": build_entries('{"stack":"goroutine 7 [running]:"}')})
 
     def test_stalls(self) -> None:
         calls = build_trace({"directions": [{"interruptions": [{"reason": "hop_stalled", "switch_id": "host-1", "period": {"start": "1s", "end": "3s"}}]}]})
@@ -95,16 +115,19 @@ class HealthChecksTest(CheckTestCase):
                             flows=[wildcard])
 
     def test_unreachable_waits(self) -> None:
-        def build_entries(end_cause: str, duration: str, *address_periods: Json) -> list[Json]:
-            cause = {"reason": "hop_unreachable", "switch_id": "router-3", "unreachable_duration": duration}
-            return build_trace({"end_cause": end_cause, "directions": [{"cause": cause}]},
-                               evidence={"epochs": [{"watermark": {"address_periods": address_periods}}]})
-
-        without_echoes = build_entries("path_unobservable", "5s", {"silent_switch_id": "router-3"})
         self.assert_results(checks_health.check_unreachable_waits, {
-            "the deadline": build_entries("deadline_reached", "1s"), "down": build_entries("sample_complete", "60s"),
-            "a dead switch answers no echo": [*without_echoes, build_fault(KILL, 1)],
-        }, {"a restart": build_entries("sample_complete", "0.02s"), "a running switch answers no echo": without_echoes})
+            "the deadline": build_unreachable_trace("deadline_reached", "1s"), "down": build_unreachable_trace("sample_complete", "60s"),
+        }, {"a restart": build_unreachable_trace("sample_complete", "0.02s")})
+
+    def test_only_its_own_silence_ends_the_wait_for_a_switch(self) -> None:
+        def build_entries(silent_switch_id: str, silence: int = 4 * SECOND) -> list[Json]:
+            period = {"silent_switch_id": silent_switch_id, "start": SECOND, "end": SECOND + silence}
+            return [*build_unreachable_trace("path_unobservable", "0.01s", period), build_fault(f"kill switch={silent_switch_id} duration=9s", 1)]
+
+        for check in (checks_health.check_unreachable_waits, checks_health.check_early_ends):
+            self.assert_results(check, {"a dead switch answers no echo": build_entries("router-3")}, {
+                "a running switch answers no echo": build_entries("router-3")[:-1], "a dead standby": build_entries("router-1"),
+                "a short silence": build_entries("router-3", 4 * SECOND - 1)})
 
     def test_retention(self) -> None:
         def build_entries(time: float, status: int) -> list[Json]:

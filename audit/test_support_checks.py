@@ -75,17 +75,19 @@ class SupportChecksTest(CheckTestCase):
     def test_vague_traces(self) -> None:
         flow: Json = {"source_address": "10.0.0.1", "destination_address": "10.0.0.2", "destination_port": 443}
 
-        def build_entries(*protocols: str, tenant: str = "flow") -> list[Json]:
+        def build_entries(*protocols: str, tenant: str = "flow", first_hop_fault: str = "restart switch=host-1") -> list[Json]:
+            """Of two lost packets, one lacks the record of its first hop."""
             verdict = build_site_verdict("at_hop", "host-1", "router-1")
             verdict["directions"][0]["lost_flows"] = [{"flow": {**flow, "protocol": protocol}, "lost_count": 1} for protocol in protocols]
             verdict["directions"][0]["packet_groups"] = [{"fate": "lost", "packet_ids": encode_bitmap([0, 1])}]
             trails = [{"packet_ids": encode_bitmap([index]), "steps": [{"event_index": index, "first_time": 0}]} for index in (0, 1)]
             calls = build_trace(verdict, tenant=tenant, evidence={"trails": trails, "events": [{}, {"hop_index": 1}], "epochs": [{}]})
             calls[0]["response"]["trace"]["request"]["nic"] = "eth0"
-            return calls
+            return [*calls, build_fault(first_hop_fault, 1)]
 
         self.assert_results(checks_support.check_vague_traces, {"the lossy flow": build_entries("udp")}, {
             "a healthy flow": build_entries("tcp"), "no flow": build_entries(), "another tenant": build_entries("udp", tenant="other"),
+            "a healthy first hop without a record": build_entries("udp", first_hop_fault="restart switch=router-3"),
         }, flows=[{**FLOW, "lossy_protocols": ["udp"]}], status={"requests": {"flow": {"vm": "vm-1", "nic": "eth0", "flow": flow}}})
 
     def test_drop_histories(self) -> None:

@@ -181,12 +181,13 @@ def check_expectations(history: History) -> Results:
 
 
 def check_lab_health(history: History) -> Results:
-    """Every fault was applied, no node crashed by itself, and no trace rule is left."""
+    """Every fault was applied, no node crashed by itself or contained a panic, and no trace rule is left."""
     for entry in history.entries["fault"]:
         yield f"{entry['definition']} failed: {entry['output']}" if entry["exit_code"] else None
     for entry in history.entries["lab_exit"]:
         problems = [line for line in entry["log"].partition("Ctrl-C stops everything.\n")[2].splitlines() if not EXPECTED_LAB_MESSAGE.fullmatch(line)]
         yield f"the lab exited with {entry['exit_code']}: {problems}" if entry["exit_code"] or problems else None
+        yield from (f"a node has panicked: {panic}" for panic in entry.get("panics", []))
     for entry in history.entries["final_status"]:
         rule_count = entry["status"]["switches"]["agents"]["trace_rule_count"]
         yield f"{rule_count} trace rules are left" if rule_count else None

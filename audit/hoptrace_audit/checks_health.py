@@ -1,12 +1,14 @@
 """Checks of what the cluster says about switches: provisional health, the reasons that accuse one, and early ends."""
 
+import itertools
+
 from .checks_guests import CLOCK_TOLERANCE, get_interval
 from .checks_list import list_causes, list_sites
 from .checks_sample import has_used_cap
 from .checks_time import list_verdict_times
 from .checks_verdict import has_damaged_marks
-from .history import AGENT_RESTART_FAULTS, CONNECTION_FAULTS, STALL_FAULTS, History, Results, parse_duration, parse_time
-from .network import list_hop_switches
+from .history import AGENT_RESTART_FAULTS, CONNECTION_FAULTS, FAULT_AFTERMATH, STALL_FAULTS, History, Results, parse_duration, parse_time
+from .network import list_hop_switches, list_path_switches
 from .record import Json
 
 # All in seconds. A collector finds a switch reachable again within its longest backoff and one report.
@@ -15,14 +17,25 @@ MAX_NOTICE_DELAY = 15
 # A fault takes effect while the command that injects it runs, and reports are a second old.
 DURATION_TOLERANCE = 1.5
 DEFAULT_SWITCH_DOWN_AFTER = 60
-# A restarted agent has forgotten the compact marks of this period.
-MAX_DOUBT_DURATION = 60
+# A packet can take this much longer than the transit bound on a link, and still count as delivered.
+LATE_ARRIVAL_MARGIN = 4
+MIN_ECHO_SILENCE = 4
 MIN_LOSS_DURATION, MIN_SPARSE_LOSS_DURATION = 5, 10
 MIN_MARKED_COUNTS, MIN_SPARSE_MARKED_COUNT = {"forward": 66, "reply": 44}, 3
 MIN_DENIED_COUNT = 16
 STOPPING_FAULTS = ("kill", "kill_process", "power_loss", "pause", "pause_process")
 # The faults of a switch that make each reason true.
 FAULTS_BY_REASON = {"hop_restarted": AGENT_RESTART_FAULTS, "hop_unreachable": CONNECTION_FAULTS, "hop_stalled": STALL_FAULTS}
+
+
+def has_restart_doubt(history: History, trace: Json, direction: str, switch_id: str) -> bool:
+    """Reports whether a compact mark from before a restart of switch_id could still be on the links that follow it when trace began."""
+    evidence, hops = trace.get("evidence", {}), list_path_switches(history.get_flow(trace), direction)
+    receivers = list(itertools.dropwhile(lambda hop: switch_id not in hop, hops))[1:]
+    has_compact_link = any(event.get("has_compact_mark") and event.get("kind") == "leave" and event.get("peer") in hop
+                           for event in evidence.get("events", []) for hop in receivers)
+    max_link_delay = int(evidence.get("transit_bound", 0)) / 10**9 + LATE_ARRIVAL_MARGIN
+    return has_compact_link and history.has_switch_fault(trace, switch_id, AGENT_RESTART_FAULTS, len(receivers) * max_link_delay + FAULT_AFTERMATH)
 
 
 def check_switch_reasons(history: History) -> Results:
@@ -36,7 +49,7 @@ def check_switch_reasons(history: History) -> Results:
                 if kinds := FAULTS_BY_REASON.get(cause.get("reason", "")):
                     is_true = history.has_switch_fault(trace, cause["switch_id"], kinds) or (
                         cause["reason"] == "hop_restarted" and "may be of another trace" in cause.get("detail", "")
-                        and history.has_switch_fault(trace, cause["switch_id"], kinds, MAX_DOUBT_DURATION)) or (
+                        and has_restart_doubt(history, trace, direction["direction"], cause["switch_id"])) or (
                         cause["reason"] == "hop_stalled" and history.was_starved(*get_interval(trace, cause.get("period", {}))))
                     yield None if is_true else f"{trace['id']} ({trace['request']['note']}) has {cause}, and that switch had no such fault"
 
@@ -50,7 +63,7 @@ def check_unreachable_waits(history: History) -> Results:
                 duration = parse_duration(cause.get("unreachable_duration", "0s"))
                 if cause["switch_id"] in history.setup.get("lost_switch_ids", []):  # It is down once its zone is.
                     duration = parse_time(trace["verdict_time"]) - min(fault.start for fault in history.faults)
-                is_due = (verdict["end_cause"] in ("deadline_reached", "cancel_requested") or has_silent_switch(history, trace)
+                is_due = (verdict["end_cause"] in ("deadline_reached", "cancel_requested") or is_silent(history, trace, cause["switch_id"])
                           or duration >= history.setup.get("switch_down_after", DEFAULT_SWITCH_DOWN_AFTER) - DURATION_TOLERANCE)
                 yield None if is_due else f"{trace['id']} ended for {verdict['end_cause']} after {cause['switch_id']} had not answered for {duration} s"
 
@@ -82,6 +95,12 @@ def check_switch_health(history: History) -> Results:
             yield problem and f"{poll['server']} lists {switch} at {poll['end']:.1f}, but {problem}"
 
 
+def check_health_polls(history: History) -> Results:
+    """As check_switch_health, for a run whose outages may be too short to be listed. At least one poll must have had an answer."""
+    yield None if history.entries["health"] else "no poll of the switches' health succeeded"
+    yield from check_switch_health(history)
+
+
 def check_dead_switch_notices(history: History) -> Results:
     """A killed switch is listed within MAX_NOTICE_DELAY of the first trace that needs it, for as long as such a trace runs."""
     for fault in history.faults:
@@ -97,10 +116,11 @@ def check_dead_switch_notices(history: History) -> Results:
                 yield None if is_listed else f"{poll['server']} does not list {fault.keys['switch']} at {poll['end']:.1f}"
 
 
-def has_silent_switch(history: History, trace: Json) -> bool:
-    """Reports whether a sender's echoes showed that a switch did not run, and a fault had stopped that switch."""
-    return any(history.has_switch_fault(trace, period.get("silent_switch_id", ""), STOPPING_FAULTS)
-               for epoch in trace.get("evidence", {}).get("epochs", []) for period in epoch.get("watermark", {}).get("address_periods", []))
+def is_silent(history: History, trace: Json, switch_id: str) -> bool:
+    """Reports whether a sender's echoes showed for MIN_ECHO_SILENCE that switch_id did not run, and a fault had stopped that switch."""
+    return history.has_switch_fault(trace, switch_id, STOPPING_FAULTS) and any(
+        period.get("silent_switch_id") == switch_id and int(period.get("end", 0)) - int(period.get("start", 0)) >= MIN_ECHO_SILENCE * 10**9
+        for epoch in trace.get("evidence", {}).get("epochs", []) for period in epoch.get("watermark", {}).get("address_periods", []))
 
 
 def find_early_end_problem(history: History, trace: Json, duration: float) -> str | None:
@@ -118,7 +138,8 @@ def find_early_end_problem(history: History, trace: Json, duration: float) -> st
         is_down = any(fault.kind in CONNECTION_FAULTS and fault.hits_switch(switch_id)
                       and min(fault.end + MAX_RECOVERY_DELAY, end_time) - fault.start >= down_after
                       for fault in history.faults for hop in flow["path"] for switch_id in list_hop_switches(hop))
-        return None if is_down or has_silent_switch(history, trace) or has_damaged_marks(flow) else "an observable path"
+        names_silent_switch = any(is_silent(history, trace, named.get("switch_id", "")) for named in [*list_causes(trace), *list_sites(trace)])
+        return None if is_down or names_silent_switch or has_damaged_marks(flow) else "an observable path"
     has_window_ended = any(parse_duration(period["end"]) >= parse_duration(trace["request"]["window"]) - CLOCK_TOLERANCE
                            for direction in directions if (period := direction.get("sample_period")))
     marked_count = sum(direction.get("marked_count", 0) for direction in directions)

@@ -7,7 +7,7 @@ import re
 from collections.abc import Iterator
 
 from .checks_verdict import decode_bitmap, list_packet_ids, list_steps, list_true_sites
-from .history import AGENT_RESTART_FAULTS, History, Results, parse_time
+from .history import AGENT_RESTART_FAULTS, CONNECTION_FAULTS, History, Results, parse_time
 from .network import list_path_switches
 from .record import Json
 
@@ -30,8 +30,20 @@ def check_customer_lines(history: History) -> Results:
             yield f"{trace['id']} is {verdict['outcome']}, and tells the customer {line!r}" if is_wrong else None
 
 
+def count_listable_losses(history: History, trace: Json, direction: Json) -> int:
+    """Returns how many lost marks the lost_flows of direction must have."""
+    lost_ids, first_hop = list_packet_ids(direction, "lost"), list_path_switches(history.get_flow(trace), direction["direction"])[0]
+    if not any(history.has_switch_fault(trace, switch_id, CONNECTION_FAULTS) for switch_id in first_hop):
+        return len(lost_ids)
+    return sum(len(lost_ids & decode_bitmap(trail["packet_ids"])) for trail in trace["evidence"].get("trails", [])
+               if any("hop_index" not in step for step in list_steps(trace["evidence"], trail)))
+
+
 def check_vague_traces(history: History) -> Results:
-    """A trace of a VM or an address has the flow's NIC and tenant. It lists only lossy flows, with each lost mark that has its first hop's record."""
+    """A trace of a VM or an address has the flow's NIC and tenant. It lists only lossy flows, with each lost mark.
+
+    A mark without its first hop's record may be left out only if a fault of that switch kept records from the collector.
+    """
     for trace in history.list_decided_traces():
         flow = history.get_flow(trace)
         expected = history.setup["status"]["requests"][flow["name"]]
@@ -41,9 +53,7 @@ def check_vague_traces(history: History) -> Results:
         listed = [tuple(lost["flow"].get(name) for name in ("protocol", "source_address", "destination_address", "destination_port"))
                   for direction in directions for lost in direction.get("lost_flows", [])]
         listed_count = sum(lost["lost_count"] for direction in directions for lost in direction.get("lost_flows", []))
-        lost_ids = {packet_id for direction in directions for packet_id in list_packet_ids(direction, "lost")}
-        lost_count = sum(len(lost_ids & decode_bitmap(trail["packet_ids"])) for trail in trace["evidence"].get("trails", [])
-                         if any("hop_index" not in step for step in list_steps(trace["evidence"], trail)))
+        lost_count = sum(count_listable_losses(history, trace, direction) for direction in directions)
         if (trace["request"]["vm"], trace["request"]["nic"], trace["tenant"]) != (expected["vm"], expected["nic"], flow["name"]):
             yield f"{trace['id']} ({trace['request']['note']}) has the VM {trace['request']['vm']} of {trace['tenant']}, expected {expected['vm']}"
         else:

@@ -151,13 +151,19 @@ def compute_offset_bounds(epoch: Json) -> tuple[float, float]:
 def has_passed_watermark(evidence: Json, epoch: Json, time: float) -> bool:
     """Reports whether epoch is confirmed, and holds every record or gap of a watermark of time or later.
 
-    The watermark of a switch that was sent the compact mark also counts the visits of other traces, which no evidence has.
+    The watermark of a switch that was sent the compact mark also counts the visits of other traces, which are in omitted_sequences.
+    Those cannot stand for the records that the trails use.
     """
-    has_compact_visits = any(event.get("has_compact_mark") and event.get("peer") == epoch["switch_id"] for event in evidence.get("events", []))
-    watermark = epoch.get("watermark")
+    watermark, sequences = epoch.get("watermark"), expand_ranges(epoch.get("sequences", []))
     gaps = [{"first": gap.get("first_sequence", 0), "count": gap["record_count"]} for gap in epoch.get("gaps", [])]
-    return bool(epoch.get("confirmed") and watermark and int(watermark["time"]) >= time
-                and (has_compact_visits or expand_ranges(epoch.get("sequences", []) + gaps) >= set(range(watermark.get("record_count", 0)))))
+    return bool(epoch.get("confirmed") and watermark and int(watermark["time"]) >= time and len(sequences) >= count_trail_records(evidence, epoch)
+                and sequences | expand_ranges(epoch.get("omitted_sequences", []) + gaps) >= set(range(watermark.get("record_count", 0))))
+
+
+def count_trail_records(evidence: Json, epoch: Json) -> int:
+    """Returns how many records of epoch the trails of evidence need: one for each packet of each step."""
+    return sum(len(decode_bitmap(trail["packet_ids"])) * sum(evidence["epochs"][step.get("epoch_index", 0)] is epoch for step in trail["steps"])
+               for trail in evidence.get("trails", []))
 
 
 def list_steps(evidence: Json, trail: Json) -> list[Json]:

@@ -98,6 +98,8 @@ TRAFFIC_FAULTS = [
     ("pause collector=all duration=6s", 10), ("restart switch=random role=hypervisor count=4", 6), ("hold_records switch=all duration=5s", 8),
     ("restart switch=random count=4 loses_records=true", 6), ("stop_agent switch=random role=router duration=4s", 8), ("kill collector=all duration=8s", 14),
 ]
+SHORT_COMPACT_FAULTS = [("hold_records switch=all delay={min:\t0s,max:\t2s} duration=6s", 8), ("restart switch=random role=router count=2", 5),
+                        ("kill collector=busiest duration=3s", 5), ("restart switch=random count=4 loses_records=true", 4)]
 RARE_LOSS_FAULTS = [("restart switch=random role=router count=3", 9), ("hold_records switch=all duration=5s", 9),
                     ("kill collector=busiest controller=leader duration=3s", 9), ("restart switch=random count=4 loses_records=true", 9)] * 2
 # A router dies for longer than --switch-down-after, and others only seem to.
@@ -135,6 +137,8 @@ LATE_RECORD_PLAN = FaultPlan("late_records", (LATE_RECORD_FAULTS,), SHORT_DEADLI
 SWITCH_CLOCK_PLAN = FaultPlan("switch_clocks", (SWITCH_CLOCK_FAULTS,), UNIFORM_MIX, 10, network.generate_link_flows)
 TRAFFIC_PLAN = FaultPlan("traffic", (TRAFFIC_FAULTS,), SMALL_CAP_MIX, 12, generate_traffic_flows, has_capture=True, flow_count=54)
 COMPACT_PLAN = FaultPlan("compact", (TRAFFIC_FAULTS,), UNIFORM_MIX, 8, network.generate_compact_flows, has_capture=True, flow_count=48)
+SHORT_COMPACT_PLAN = FaultPlan("short_compact", (SHORT_COMPACT_FAULTS,), UNIFORM_MIX, 4, network.generate_compact_flows, has_capture=True,
+                               flow_count=network.LOSS_TEMPLATE_COUNT)
 RARE_LOSS_PLAN = FaultPlan("rare_loss", (RARE_LOSS_FAULTS,), RARE_LOSS_MIX, 3, network.generate_rare_loss_flows, has_capture=True,
                            packets_per_second=LARGE_PACKETS_PER_SECOND, flow_count=12)
 HEALTH_PLAN = FaultPlan("health", (HEALTH_FAULTS,), SKEWED_MIX, 6, network.generate_varied_flows, has_capture=True, switch_down_after=20)

@@ -17,6 +17,8 @@ START_TIMEOUT = 120
 COMMAND_TIMEOUT = 120
 # Captures the time of a collector's first membership after a start. It lists the running traces meanwhile.
 COLLECTOR_START = re.compile(r'"msg":"starting".*?"time":"([^"]+)","level":"INFO","msg":"live collectors changed"', re.S)
+# The stack of a panic, also of one that the node has contained and logged.
+PANIC = re.compile(r"^(?:panic|fatal error): .*|^.*goroutine \d+ \[running\].*", re.M)
 
 
 def wait_until(get_result: Callable[[], object], timeout: float, description: str) -> None:
@@ -65,7 +67,9 @@ class Lab:
 
     def __exit__(self, *_: object) -> None:
         self.process.send_signal(signal.SIGINT)
-        self.record.append("lab_exit", exit_code=self.process.wait(COMMAND_TIMEOUT), log=self._log_path.read_text())
+        exit_code = self.process.wait(COMMAND_TIMEOUT)
+        panics = [f"{path.name}: {text}" for path in self.directory.glob("logs/*") for text in PANIC.findall(path.read_text(errors="replace"))]
+        self.record.append("lab_exit", exit_code=exit_code, log=self._log_path.read_text(), panics=panics)
         logs = [path.read_text() for path in self.directory.glob("logs/collector-*")]
         self.record.append("collector_starts", times=[text for log in logs for text in COLLECTOR_START.findall(log)])
 

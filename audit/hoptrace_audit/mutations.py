@@ -4,8 +4,8 @@ import json
 from collections.abc import Callable, Iterable
 from typing import Any, TypeAlias
 
-from . import checks_api, checks_list, checks_time, checks_verdict
-from .history import Check, History, Results
+from . import checks_api, checks_health, checks_list, checks_time, checks_verdict
+from .history import Check, History, Results, parse_time
 from .record import Json
 
 EXCERPT_CALL_COUNT, EXCERPT_PACKET_COUNT = 400, 100
@@ -194,6 +194,60 @@ def admit_viewer(entries: list[Json]) -> None:
     find_entry(entries, "expectation", lambda entry: entry["expected"] == "permission_denied")["actual"] = "admitted"
 
 
+def find_compact_receiver(entries: list[Json], kind: str) -> list[Json]:
+    """Returns the epochs of the switch of a site of kind, which was sent the lost packets with the compact mark."""
+    trace = find_export(entries, lambda trace: get_site(trace).get("kind") == kind and "packet_ids" in get_site(trace) and any(
+        event.get("has_compact_mark") and event["kind"] == "leave" and event.get("peer") == get_site(trace)["switch_id"]
+        for event in trace["evidence"]["events"]))
+    return [epoch for epoch in trace["evidence"]["epochs"] if epoch["switch_id"] == get_site(trace)["switch_id"]]
+
+
+def omit_used_records(entries: list[Json]) -> None:
+    for epoch in find_compact_receiver(entries, "at_hop"):
+        epoch["omitted_sequences"] = epoch.get("omitted_sequences", []) + epoch.pop("sequences", [])
+
+
+def add_unfetched_record(entries: list[Json]) -> None:
+    for epoch in find_compact_receiver(entries, "before_hop"):
+        held = checks_api.expand_ranges(epoch.get("sequences", []) + epoch.get("omitted_sequences", []))
+        watermark = epoch.setdefault("watermark", {"time": "0"})
+        watermark["record_count"] = max([watermark.get("record_count", 0), *(sequence + 1 for sequence in held)]) + 1
+
+
+def isolate_with_fault(entries: list[Json], trace: Json, definition: str, delay: float = 0) -> None:
+    """Leaves only the calls about trace, and only one fault, delay seconds after its submission."""
+    time = parse_time(trace["submit_time"]) + delay
+    entries[:] = [entry for entry in entries
+                  if entry["kind"] != "fault" and (entry["kind"] != "call" or entry["response"].get("trace", {}).get("id") == trace["id"])]
+    entries.append({"kind": "fault", "definition": definition, "start": time, "end": time})
+
+
+def end_early_for_a_dead_standby(entries: list[Json]) -> None:
+    """The trace does not wait for its own first hop, because another switch is dead."""
+    trace = find_healthy_export(entries)
+    epoch = trace["evidence"]["epochs"][0]
+    epoch.setdefault("watermark", {})["address_periods"] = [{"silent_switch_id": "standby", "end": str(10**10)}]
+    trace["verdict"].update(outcome="inconclusive", reason="hop_unreachable", end_cause="path_unobservable")
+    trace["verdict"]["directions"][0]["cause"] = {"reason": "hop_unreachable", "switch_id": epoch["switch_id"], "unreachable_duration": "0.01s"}
+    isolate_with_fault(entries, trace, "kill switch=standby duration=60s")
+
+
+def cite_old_restart(entries: list[Json]) -> None:
+    """No path has more than 7 links, so the doubt of a restart lasts for at most 43 s."""
+    trace = find_healthy_export(entries)
+    direction = trace["verdict"]["directions"][0]
+    switch_id = direction["nodes"][0]["switch_id"]
+    direction["cause"] = {"reason": "hop_restarted", "switch_id": switch_id, "detail": "a late packet with the compact mark may be of another trace"}
+    isolate_with_fault(entries, trace, f"restart switch={switch_id}", -55)
+
+
+COMPACT_MUTATIONS: list[Mutation] = [
+    *((mutation, checks_verdict.check_site_evidence)
+      for mutation in (omit_used_records, add_unfetched_record, remove_confirmation, remove_leave_records, raise_transit_bound, arm_late)),
+    (end_early_for_a_dead_standby, checks_health.check_unreachable_waits), (end_early_for_a_dead_standby, checks_health.check_early_ends),
+    (cite_old_restart, checks_health.check_switch_reasons), (blame_previous_hop, checks_verdict.check_named_sites),
+    (blame_previous_hop, checks_verdict.check_site_packets), (remove_delivery, checks_verdict.check_no_loss),
+]
 MUTATIONS_BY_RUN: dict[str, list[Mutation]] = {
     "faults": [
         (remove_verdict, checks_api.check_one_verdict), (change_verdict, checks_api.check_one_verdict),
@@ -211,6 +265,7 @@ MUTATIONS_BY_RUN: dict[str, list[Mutation]] = {
         (mark_in_burst, checks_verdict.check_mark_rate),
         (drop_unmarked_packet, checks_verdict.check_unmarked_packets), (delay_unmarked_packet, checks_verdict.check_unmarked_packets),
     ],
+    "compact": COMPACT_MUTATIONS, "short_compact": COMPACT_MUTATIONS,
     "guards": [(create_refused_trace, checks_api.check_refusals), (admit_viewer, checks_api.check_expectations)],
 }
 

@@ -28,9 +28,10 @@ MARK_CHECKS = [checks_verdict.check_site_packets, checks_verdict.check_packet_ca
 GUEST_CHECKS = [checks_guests.check_guest_loss, checks_guests.check_guest_fates, checks_guests.check_sample_periods, checks_guests.check_path_counts,
                 checks_guests.check_site_counts, checks_guests.check_guest_reasons, checks_guests.check_replaced_packets]
 HEALTH_CHECKS = [checks_health.check_switch_reasons, checks_health.check_switch_health]
+SHORT_OUTAGE_CHECKS = [checks_health.check_switch_reasons, checks_health.check_health_polls]
 CAPTURE_CHECKS = [*FAULT_CHECKS, *MARK_CHECKS, *GUEST_CHECKS, *HEALTH_CHECKS, checks_api.check_late_records, checks_verdict.check_unmarked_packets]
 CHECKS_BY_RUN: dict[str, list[Check]] = {
-    "traffic": [*WORKLOAD_CHECKS, *MARK_CHECKS, *GUEST_CHECKS, *HEALTH_CHECKS, checks_list.check_incidents, checks_sample.check_link_counters],
+    "traffic": [*WORKLOAD_CHECKS, *MARK_CHECKS, *GUEST_CHECKS, *SHORT_OUTAGE_CHECKS, checks_list.check_incidents, checks_sample.check_link_counters],
     "health": [*FAULT_CHECKS, *MARK_CHECKS, *GUEST_CHECKS, *HEALTH_CHECKS, checks_health.check_dead_switch_notices],
     "archive": [*WORKLOAD_CHECKS, checks_api.check_retention, checks_api.check_repeated_keys, checks_api.check_expectations],
     "soak": [*WORKLOAD_CHECKS, checks_api.check_late_records, checks_sample.check_link_counters, checks_time.check_sample_coverage],
@@ -46,7 +47,12 @@ CHECKS_BY_RUN: dict[str, list[Check]] = {
     "overload": [*COMMON_CHECKS, checks_list.check_incidents, checks_api.check_refusals],
     "upgrade": [*WORKLOAD_CHECKS, *MARK_CHECKS, *GUEST_CHECKS, checks_verdict.check_unmarked_packets, checks_list.check_incidents,
                 checks_sample.check_link_counters, checks_api.check_expectations, checks_api.check_repeated_keys, checks_time.check_upgrade],
-    "compact": [*FAULT_CHECKS, *MARK_CHECKS, *GUEST_CHECKS, *HEALTH_CHECKS, checks_verdict.check_unmarked_packets, checks_verdict.check_compact_marks],
+    "compact": [*FAULT_CHECKS, *MARK_CHECKS, *GUEST_CHECKS, *SHORT_OUTAGE_CHECKS, checks_verdict.check_unmarked_packets, checks_verdict.check_compact_marks],
+    # CI runs it, so it has no check of a delay, a rate or the share of conclusive verdicts, which depend on the machine's load.
+    "short_compact": [checks_api.check_one_verdict, checks_api.check_durability, checks_api.check_immutability, checks_api.check_inconclusive_reasons,
+                      checks_api.check_lab_health, checks_verdict.check_named_sites, checks_verdict.check_site_evidence, checks_verdict.check_site_packets,
+                      checks_verdict.check_no_loss, checks_verdict.check_packet_cap, checks_verdict.check_compact_marks, checks_guests.check_guest_fates,
+                      checks_explanation.check_outcomes, checks_health.check_early_ends, checks_health.check_switch_reasons],
     "rare_loss": [*WORKLOAD_CHECKS, *MARK_CHECKS, *GUEST_CHECKS, checks_list.check_incidents, checks_guests.check_unmarked_sites],
     "zone": [*FAULT_CHECKS, *MARK_CHECKS, *GUEST_CHECKS, *HEALTH_CHECKS, checks_zone.check_live_zones, checks_zone.check_lost_zone_waits,
              checks_zone.check_zone_incidents, checks_health.check_unreachable_waits],
@@ -99,9 +105,6 @@ def check_record(path: pathlib.Path) -> tuple[bool, str]:
     # Few runs have a site without marked packets. One that does is checked.
     if (results := list(checks_verdict.check_unmarked_site_evidence(history))) or run == "rare_loss":
         results_by_check["unmarked_site_evidence"] = results
-    # Their one outage of a switch is often too short to be listed.
-    if run in ("compact", "traffic") and not results_by_check["check_switch_health"]:
-        del results_by_check["check_switch_health"]
     if run in MUTATIONS_BY_RUN:
         results_by_check["mutations"] = list(check_mutations(read_entries(path), MUTATIONS_BY_RUN[run]))
     for name, results in results_by_check.items():
