@@ -329,3 +329,34 @@ By a model that wrote none of the changes.
 | Later: a duplicate may stand for an equal lost packet (6848c436). | **Too lenient** as written: its reason holds only if one link did both, and `hasEquivalentDuplicate` does not ask where the other was lost. |
 | Later: the generator gives a flow with a loop no false marks (6848c436). | **A smaller workload,** after two seeds failed. Those belong among the saved schedules. |
 | Later: a mark that a false one replaced is lost; diverging copies make `delivered_elsewhere` true; a visit is unclaimed while its sender is cut off. | Justified: each needs its event in the ledger. |
+
+## Ninth review: excuses that had grown by 0.4.0
+
+A review of 866ae004 built bad histories that the checks accepted. A model that wrote none of those excuses restored the checks. The restorations have not had a second reader.
+
+| check | it accepted | it now requires | bad history |
+|---|---|---|---|
+| Saved schedules of open bugs | Any failure of the first failing seed. | Each failure of all 201 seeds matches the bug's pattern. | `TestOpenBugIsShownOnlyByItsOwnFailure` |
+| Audit: `site_evidence` behind a compact link | A watermark with 0 of its 500 records. | `sequences`, `omitted_sequences` and gaps cover it, and `sequences` has a record for each packet of each step. | `test_evidence_checks.py`; `add_unfetched_record`, `omit_used_records` |
+| Lab: attachment behind a compact link | Any record that was never fetched. | Every record before a stated watermark was handed over. An unfetched record is due while the arrival of a packet with a stored leave is unfetched. | `TestCheckAttachment` |
+| Audit: `unreachable_waits`, `early_ends` | Any stopped switch in any address period. | The verdict names that switch, and its silence lasted 4 s. | `test_health_checks.py`; `end_early_for_a_dead_standby` |
+| Audit and lab: `hop_restarted` for an earlier restart | Any restart in the last 60 s, on any link. | A compact link at or after that switch, and at most the transit bound and 4 s for each link. The audit adds its 8 s after a fault. | `test_health_checks.py`, `verdict_test.go`; `cite_old_restart` |
+| Audit: `vague_traces` | No listed flow, if the trails lack the first hop. | That shortfall needs a fault of the first hop. | `test_support_checks.py` |
+| Audit: `switch_health` in `compact` and `traffic` | A status call that always fails. | `health_polls`: at least one answer. | `test_health_checks.py` |
+| Audit: `lab_health` | A panic that a node contained. | No panic's stack in any log. | `test_health_checks.py` |
+| Eight expected failures of 0.3.0 | They were deleted, or asserted the faulty behaviour. | They are expected failures again, and all eight still fail: the memory snapshot, damaged metadata, the link with a delay of 30 s, the later site, the lost stream of replies, revocation at ordinary clients, the cookie and the replaced key. | |
+
+**What the restored checks found.**
+
+- `switch_reasons` rejected 2 of 950 traces, and the lab's checker seed 372 of the random schedules: [the verdict named the wrong restart](bugs/restart-doubt-names-the-receiver.md). Fixed.
+- `duplicate-passes-for-a-dropped-packet` hid a new bug in 4 of 201 seeds, which 866ae004 did not have: after the verdict, a duplicate among equal packets was not attached. Fixed in 73797588.
+
+**CI.** It ran no check of a verdict on the product. It now runs `compact-short`: about 195 traces of 11 flows, with held records, restarts and a killed collector, 15 checks and 12 mutations.
+It leaves out the checks of delays, rates and conclusiveness, which need idle cores, and the flows with damaged marks or retransmissions, which break `early_ends` by a known issue.
+
+**Still weak.**
+
+- The audit takes `omitted_sequences` on trust, unless a trail uses the record. Only the lab's ledger shows that those records were fetched.
+- The lab does not check that a hop with rare loss was armed during the loss, and its `checkLostFlows` has only an upper bound. The audit checks both.
+- `guest_fates` omits retransmitted packets. The audit accepts `no_loss` under 1% or 3 lost packets, and a delay of unmarked packets under 1 s.
+- The 110 commits from 03a1d681 to 6a626d5a have no entry here.
