@@ -65,21 +65,25 @@ var arrivalsAttributed = premise[packetQuestion]{"ArrivalsAttributed", pb.Inconc
 	return q.receiver.Fail(cause)
 }}
 
-// findRestartedSender returns the hop, up to the sender of the link, whose earlier agent's packets could reach the receiver latest.
-// The restart of a later hop puts no arrival on this link in doubt.
+// findRestartedSender returns the hop, up to the sender of the link, whose agent started last. It prefers one whose earlier agent's
+// packets could reach the receiver after the submission. The restart of a later hop puts no arrival on this link in doubt.
 func (q *packetQuestion) findRestartedSender() *fact.Hop {
 	trails := q.Evidence.GetTrails()
 	getDirection := func(trail *pb.Trail) pb.Direction {
 		grant := fact.FindGrant(q.Evidence.GetGrants(), packetset.Set(trail.GetPacketIds()).First())
 		return q.Evidence.GetOrigins()[grant.GetOriginIndex()].GetDirection()
 	}
-	restarted, latestTime := q.epoch.Hop, fact.DistantPast
+	restarted, latestTime, hasDoubt := q.epoch.Hop, fact.DistantPast, false
 	visitSteps := func(steps []*pb.Step) {
 		for _, step := range steps {
 			epoch, linkCount := q.GetEpoch(step), int64(q.GetEvent(q.last).GetHopIndex())-int64(q.GetEvent(step).GetHopIndex())+1
-			endTime := epoch.Clock.Earliest(epoch.GetAgentStartTime()) + linkCount*(q.Evidence.GetTransitBound()+int64(LateArrivalMargin))
-			if linkCount > 0 && epoch.Clock.IsKnown() && endTime > latestTime {
-				restarted, latestTime = epoch.Hop, endTime
+			if linkCount <= 0 || !epoch.Clock.IsKnown() {
+				continue
+			}
+			startTime := epoch.Clock.Latest(epoch.GetAgentStartTime())
+			isInDoubt := startTime+linkCount*(q.Evidence.GetTransitBound()+int64(LateArrivalMargin)) >= q.Evidence.GetSubmitTime()
+			if isInDoubt && !hasDoubt || isInDoubt == hasDoubt && startTime > latestTime {
+				restarted, latestTime, hasDoubt = epoch.Hop, startTime, isInDoubt
 			}
 		}
 	}
