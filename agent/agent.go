@@ -99,6 +99,10 @@ type Config struct {
 	// CollectDrops is set for a datapath that counts drops by itself. The agent calls it, without a lock, before it reads the drop
 	// history. It may block until it has passed all counts so far to tracer.CountDrops.
 	CollectDrops func(tracer *Agent)
+	// ReportsBacklog states that the datapath calls NoteReceiveBacklog for each queue that the cost of the hooks can fill. It is off by default
+	// because an older datapath does not. Without it, any receive drop or long Packet.ReceiveDelay slows the marking: later, and also
+	// behind a fixed limit of packets a second, where that does not help. See journal/overloaded-switches.md.
+	ReportsBacklog bool
 	// NewEpoch returns a nonzero value that this switch has never used, in earlier runs too. It defaults to 64
 	// random bits.
 	NewEpoch func() uint64

@@ -307,7 +307,9 @@ func (a *Agent) DiscardAtPort(visit Visit, portName string, drop *Drop, packet *
 func (a *Agent) CountReceiveDrops(count uint64) {
 	if count > 0 {
 		a.receiveDrops.addDrops(a.now(), count)
-		a.NoteReceiveBacklog(1)
+		if !a.config.ReportsBacklog {
+			a.NoteReceiveBacklog(1)
+		}
 		a.CountDrops(&DroppedPackets{Drop: Drop{Reason: pb.DropReason_queue_full, Queue: pb.Queue_receive}, Count: count})
 	}
 }

@@ -56,9 +56,8 @@ type loadMonitor struct {
 	omissionEndTime                                 time.Duration
 }
 
-// NoteReceiveBacklog reports that share, from 0 to 1, of a receive queue of the switch is in use. A datapath that calls the hooks
-// on its forwarding threads should call it whenever a read leaves packets in a queue. Otherwise the agent slows the marking only by
-// Packet.ReceiveDelay and CountReceiveDrops, which can be too late. It never waits.
+// NoteReceiveBacklog reports that share, from 0 to 1, of a queue that waits for the switch's CPU is in use. A datapath with
+// Config.ReportsBacklog calls it whenever a read leaves packets in such a queue, and with 1 when that overflows. It never waits.
 func (a *Agent) NoteReceiveBacklog(share float64) {
 	switch m := &a.load; {
 	case share >= minSevereShare:
@@ -73,7 +72,7 @@ func (a *Agent) NoteReceiveBacklog(share float64) {
 
 // noteReceiveDelay takes a Packet.ReceiveDelay. It never waits.
 func (a *Agent) noteReceiveDelay(delay time.Duration) {
-	if delay > time.Duration(a.load.receiveDelay.Load()) {
+	if !a.config.ReportsBacklog && delay > time.Duration(a.load.receiveDelay.Load()) {
 		a.load.receiveDelay.Store(int64(delay))
 		a.startLoadChecks()
 	}

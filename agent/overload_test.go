@@ -73,3 +73,13 @@ func TestPersistentBacklogStopsTheFingerprintsAndSaysSo(t *testing.T) {
 		}
 	})
 }
+
+func TestDropsOutsideTheReportedQueuesSlowNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, agent.Config{ReportsBacklog: true}, &fakeDatapath{})
+		f.advance(time.Second)
+		if divisors := f.listDivisors(time.Second, 2000, func() { f.CountReceiveDrops(1) }); len(divisors) > 0 || f.Stats().RecordCount < 2000 {
+			t.Errorf("divisors = %v after %d records, expected none after 2000", divisors, f.Stats().RecordCount)
+		}
+	})
+}

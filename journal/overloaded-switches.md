@@ -26,6 +26,9 @@ Below 500 records a second the divisor does not rise. The marks are then not the
 The divisor alone did not suffice. A gateway with 35% of CPU time to spare lost 55,455 packets in one of two runs, with a seventh of the marks. The fingerprints of the traced flows' unmarked packets took 10% of its time, at any rate of marks.
 A backlog that persists at a divisor of 16 therefore stops the fingerprints too. The rings declare that period as missed, so no link is named for it.
 
+Drops as a signal for every datapath made `hot-gateway-overflow --scale 0.2` 36% conclusive. Its gateway serves a fixed number of packets a second, so fewer marks gained nothing.
+A datapath that reports its backlog now reports only the queues that wait for its CPU, and its other drops slow nothing.
+
 The first reproducer limited the gateway to 1.35 times the CPU time that it used alone, and 0.4.0 lost nothing: a process under a limit forwards in batches, which halves its cost. The script now compares with a second gateway that runs in batches.
 
 ## Result
@@ -42,4 +45,5 @@ The first reproducer limited the gateway to 1.35 times the CPU time that it used
 ## Cost
 
 A trace through such a switch takes longer, up to its window, and may end with fewer marks than its cap. Marking resumes its rate between 2 s and about 100 s after the backlog.
+A switch whose CPU is overloaded without tracing, and which hundreds of traces cross, gives many of them `mark_unverified`, for lack of fingerprints.
 The flow counters of unmarked packets are not stopped, so a switch with almost no spare time can still lose packets to tracing. A collector of 0.4.0 ignores the divisor.

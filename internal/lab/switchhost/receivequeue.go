@@ -150,6 +150,7 @@ func (q *receiveQueue) reportDrops(dropCount uint64) {
 	if dropCount > 0 {
 		q.worker.receiveDropCount += dropCount
 		q.owner.CountReceiveDrops(dropCount)
+		q.owner.NoteReceiveBacklog(1)
 	}
 }
 

@@ -62,7 +62,7 @@ func newHostedSwitch(workers []*worker, id string, setup *Setup) (*hostedSwitch,
 	}
 	s.injector = faults.NewInjector(faults.Config{
 		Baseline: setup.Baseline, SwitchID: id, Clock: w.fleet.clock, Ledger: w.log,
-		Agent:        agent.Config{ArmPerTrace: !setup.ArmAhead, RecordMemory: records, Signer: signer},
+		Agent:        agent.Config{ArmPerTrace: !setup.ArmAhead, RecordMemory: records, Signer: signer, ReportsBacklog: true},
 		SetReceiving: s.setReceiving,
 	})
 	w.fleet.recordFiles = append(w.fleet.recordFiles, records)
