@@ -1201,6 +1201,7 @@ components:
         - gap_before_tenant
         - gap_unproven_drops
         - gap_port_down
+        - gap_missed_drops
       description: DropGapCause says why the counts of a period are unknown, or too low.
     hoptrace.v1.DropHistory:
       type: object

@@ -80,7 +80,7 @@ while a process of one user ID was current, and busy loops of that user took 20 
 | `TestBufferIsSplitOnlyIfTheQueueHasRoomAtThatMoment` | Passed | From reading it: the shaper's timer sent the marked segment. | The burst covers the whole queue. |
 | `connectors/vxlan-matrix` | 19 of 20 cells were right. One mark of `http/none` was a gap. The shapers' cells had up to 71 gaps, and stayed right. | Probably a delayed acknowledgement. | None: its guests keep their defaults. |
 
-The other tests of `internal/datapath/linux` passed their one run. After the fixes, the first and the third passed 12 of 12 runs with the injected skip, and the second 8 of 8.
+`TestShapersThatQueue` has the earlier cases, with shapers that queue, on an emulated kernel. The other tests of `internal/datapath/linux` passed their one run. After the fixes, the first and the third passed 12 of 12 runs with the injected skip, and the second 8 of 8.
 
 ## `vxlan-matrix`: losses that the shaper did not count
 

@@ -32,6 +32,8 @@ type dropCollector struct {
 	time    time.Duration
 	warning warning
 	links   linkStates
+	// balances has the qdisc of each interface with a role.
+	balances map[uint32]*qdiscBalance
 	// hasStaleRelations is set if the counter lacks some relations of view.
 	hasStaleRelations bool
 	// refusalCount is the part of connectionFailures.refusalCount that precedes the last collection, or that a count has explained.
@@ -53,8 +55,9 @@ func (d *datapath) startDropHistory(ctx context.Context, config *agent.Config) e
 	}
 	d.drops.counter, d.drops.view, d.drops.time = counter, d.view.Load(), d.clock.Now()
 	config.CountsDrops, config.CollectDrops = true, func(tracer *agent.Agent) { d.collectDrops(ctx, tracer) }
+	d.drops.balances = map[uint32]*qdiscBalance{}
 	_, err = d.drops.links.listDownLinks()
-	return errors.Join(err, counter.SetRelations(d.drops.view.listDropRelations()), counter.Attach())
+	return errors.Join(err, counter.SetRelations(d.drops.view.listDropRelations()), counter.Attach(), d.compareQdiscDrops(d.drops.view, nil))
 }
 
 func (d *datapath) runDropCollections(ctx context.Context) error {
@@ -96,7 +99,10 @@ func (d *datapath) collectDrops(ctx context.Context, tracer *agent.Agent) {
 		tracer.CountDrops(&dropped)
 	})
 	tracer.CountDrops(&agent.DroppedPackets{Count: unclassifiedCount, IsOverflow: true})
-	if err = errors.Join(err, c.declareDownPorts(tracer, view)); view != c.view || c.hasStaleRelations {
+	qdiscError := d.compareQdiscDrops(view, func(startTime time.Duration) {
+		tracer.DeclareDropGap(pb.DropGapCause_gap_missed_drops, startTime, agent.AllPorts)
+	})
+	if err = errors.Join(err, qdiscError, c.declareDownPorts(tracer, view)); view != c.view || c.hasStaleRelations {
 		relationError := c.counter.SetRelations(view.listDropRelations())
 		err, c.hasStaleRelations = errors.Join(err, relationError), relationError != nil
 	}
@@ -153,8 +159,8 @@ func (d *datapath) describeCountedDrops(ctx context.Context, tracer *agent.Agent
 	return nil
 }
 
-// declareDownPorts gives a gap to each port that has been down since the last collection. A bridge floods the packets for such a port, and
-// a router has no route to it, so no drop has that port.
+// declareDownPorts gives a gap to each port that has been down since the last collection, and to the switch. A bridge floods the packets for
+// such a port, and a router has no route to it, so no drop has that port. Any port may have sent to the external one.
 func (c *dropCollector) declareDownPorts(tracer *agent.Agent, view *hostView) error {
 	wasDown, err := c.links.listDownLinks()
 	var names []string
@@ -162,6 +168,11 @@ func (c *dropCollector) declareDownPorts(tracer *agent.Agent, view *hostView) er
 		if view.isPort(index) {
 			names = append(names, view.interfaces[index].Name)
 		}
+	}
+	if slices.Contains(names, agent.ExternalPortName) {
+		names = []string{agent.AllPorts}
+	} else if len(names) > 0 {
+		names = append(names, "")
 	}
 	tracer.DeclareDropGap(pb.DropGapCause_gap_port_down, c.time-maxLinkEventDelay, names...)
 	return err

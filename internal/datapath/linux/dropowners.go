@@ -50,23 +50,38 @@ func describeDropLayout(links []netlink.Link, isOrigin func(netlink.Link) bool) 
 			layout.isLower[parentIndex], lowerIndexes[index] = true, append(lowerIndexes[index], parentIndex)
 		}
 	}
-	// The kernel refuses cycles among upper and lower interfaces.
-	var listSenders func(index uint32) []uint32
-	listSenders = func(index uint32) (senders []uint32) {
-		if origins[index] || len(lowerIndexes[index]) == 0 {
-			return []uint32{index}
+	// A veth pair inside the host passes on what the other members of its peer's bridge have received, as in OpenStack's hybrid plug.
+	for index, link := range byIndex {
+		peerIndex := uint32(link.Attrs().ParentIndex)
+		if peer := byIndex[peerIndex]; link.Type() == "veth" && link.Attrs().NetNsID < 0 && peer != nil && !origins[peerIndex] {
+			if master := byIndex[uint32(peer.Attrs().MasterIndex)]; master != nil && master.Type() == "bridge" {
+				lowerIndexes[index] = slices.DeleteFunc(slices.Clone(lowerIndexes[uint32(master.Attrs().Index)]), func(member uint32) bool { return member == peerIndex })
+			}
 		}
-		for _, lowerIndex := range lowerIndexes[index] {
-			senders = append(senders, listSenders(lowerIndex)...)
-		}
-		return senders
 	}
 	for index := range lowerIndexes {
-		if senders := listSenders(index); !origins[index] && slices.ContainsFunc(senders, func(sender uint32) bool { return origins[sender] }) {
-			layout.uppers[index] = slices.Compact(slices.Sorted(slices.Values(senders)))
+		if senders := listSenders(index, lowerIndexes, origins); !origins[index] && slices.ContainsFunc(senders, func(sender uint32) bool { return origins[sender] }) {
+			layout.uppers[index] = senders
 		}
 	}
 	return layout
+}
+
+// listSenders follows lowerIndexes from upperIndex, and returns the origins and the other interfaces at which that ends.
+func listSenders(upperIndex uint32, lowerIndexes map[uint32][]uint32, origins map[uint32]bool) (senders []uint32) {
+	isVisited := map[uint32]bool{upperIndex: true}
+	for pending := slices.Clone(lowerIndexes[upperIndex]); len(pending) > 0; pending = pending[1:] {
+		index := pending[0]
+		if isVisited[index] {
+			continue
+		}
+		if isVisited[index] = true; origins[index] || len(lowerIndexes[index]) == 0 {
+			senders = append(senders, index)
+		} else {
+			pending = append(pending, lowerIndexes[index]...)
+		}
+	}
+	return senders
 }
 
 func (v *hostView) listDropRelations() map[uint32]hooks.Relation {
@@ -132,16 +147,12 @@ func (t *addressTables) findSender(view *hostView, key *hooks.DropKey) (index ui
 		// The host has routed the packet, and replaced its Ethernet header.
 		return 0, false
 	}
+	// One bridge answers a lookup. For several, and for ports without one, the tables are listed.
 	var found []uint32
-	isSearched := map[*bridgeLayout]bool{}
-	for _, sender := range senders {
-		if bridge := view.bridges[sender]; isSearched[bridge] {
-			continue
-		} else if isSearched[bridge] = true; bridge == nil {
-			found = append(found, t.listInterfaces(unix.AF_UNSPEC, source)...)
-		} else {
-			found = append(found, t.listMembers(view, bridge, source)...)
-		}
+	if bridge := view.bridges[senders[0]]; bridge != nil && !slices.ContainsFunc(senders, func(sender uint32) bool { return view.bridges[sender] != bridge }) {
+		found = t.listMembers(view, bridge, source)
+	} else if found = slices.Clone(t.listInterfaces(unix.AF_BRIDGE, source)); slices.ContainsFunc(senders, func(sender uint32) bool { return view.bridges[sender] == nil }) {
+		found = append(found, t.listInterfaces(unix.AF_UNSPEC, source)...)
 	}
 	found = slices.DeleteFunc(found, func(index uint32) bool { return !slices.Contains(senders, index) })
 	if slices.Sort(found); len(slices.Compact(found)) != 1 {

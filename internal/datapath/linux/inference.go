@@ -30,13 +30,16 @@ func inferCause(v *visit, held *heldDrop) *agent.Drop {
 	return &agent.Drop{Reason: pb.DropReason_unknown}
 }
 
+// delayControlTypes are the qdiscs that drop packets for their delay.
+var delayControlTypes = []string{"fq_codel", "codel", "cake"}
+
 // hasDelayControl reports whether a qdisc of the interface drops packets for their delay, and has dropped some. Linux 6.12
 // gives no reason for that.
 func hasDelayControl(interfaceIndex int) bool {
 	qdiscs, _ := netlink.QdiscList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: interfaceIndex}}) // Without them the drop has no reason.
 	return slices.ContainsFunc(qdiscs, func(qdisc netlink.Qdisc) bool {
 		statistics := qdisc.Attrs().Statistics
-		return slices.Contains([]string{"fq_codel", "codel", "cake"}, qdisc.Type()) && statistics != nil && statistics.Queue != nil && statistics.Queue.Drops > 0
+		return slices.Contains(delayControlTypes, qdisc.Type()) && statistics != nil && statistics.Queue != nil && statistics.Queue.Drops > 0
 	})
 }
 

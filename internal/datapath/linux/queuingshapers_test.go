@@ -13,6 +13,7 @@ import (
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/qemu"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/switchtest"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 var runsQueuingShapers = flag.Bool("queuing-shapers", false, "run the cases of TestShapersThatQueue on this kernel")
@@ -70,6 +71,11 @@ func checkStreamHistory(t *testing.T, hostIndex int, interfaceName, series strin
 		t.Fatal("the shaper has dropped no segment")
 	}
 	collectors[hostIndex].waitForDrops(series, 64, countLost)
+	for _, gap := range collectors[hostIndex].queryDrops(&pb.DropQuery{}).GetGaps() {
+		if gap.GetCause() != pb.DropGapCause_gap_not_watched {
+			t.Errorf("the history has the gap {%v}, expected none since the agent's start", gap)
+		}
+	}
 	collectors[1-hostIndex].waitForDrops("", 0, func() int { return 0 })
 }
 

@@ -29,7 +29,8 @@ var dropGapTexts = map[pb.DropGapCause]string{
 	pb.DropGapCause_gap_user_space_drops:   "drops in user space are not counted",
 	pb.DropGapCause_gap_before_tenant:      "the NIC may have been another tenant's",
 	pb.DropGapCause_gap_unproven_drops:     "the switch also discarded packets that may not have been lost, such as flooded or mirrored copies",
-	pb.DropGapCause_gap_port_down:          "the port was down, and the packets for it are not counted",
+	pb.DropGapCause_gap_port_down:          "a port was down, and the packets for it are not counted",
+	pb.DropGapCause_gap_missed_drops:       "a queue dropped more packets than the kernel showed to the agent",
 }
 
 // Drops is the wording of a pb.DropHistory.

@@ -43,23 +43,27 @@ const (
 	DropGapCause_gap_before_tenant DropGapCause = 7
 	// The switch discarded packets that may not have been lost, such as flooded or mirrored copies. They are not in the counts.
 	DropGapCause_gap_unproven_drops DropGapCause = 8
-	// The port was down or had no carrier. A switch sends the packets for such a port elsewhere, or drops them without knowing it.
+	// The port, the external port or, for the whole switch, any port was down or had no carrier.
+	// A switch sends the packets for such a port elsewhere, or drops them without knowing it.
 	DropGapCause_gap_port_down DropGapCause = 9
+	// The statistics of a queue have more drops than the agent has seen. The counts are a lower bound.
+	DropGapCause_gap_missed_drops DropGapCause = 10
 )
 
 // Enum value maps for DropGapCause.
 var (
 	DropGapCause_name = map[int32]string{
-		0: "drop_gap_cause_unspecified",
-		1: "gap_not_watched",
-		2: "gap_port_absent",
-		3: "gap_unattributed_drops",
-		4: "gap_unreachable",
-		5: "gap_unsupported",
-		6: "gap_user_space_drops",
-		7: "gap_before_tenant",
-		8: "gap_unproven_drops",
-		9: "gap_port_down",
+		0:  "drop_gap_cause_unspecified",
+		1:  "gap_not_watched",
+		2:  "gap_port_absent",
+		3:  "gap_unattributed_drops",
+		4:  "gap_unreachable",
+		5:  "gap_unsupported",
+		6:  "gap_user_space_drops",
+		7:  "gap_before_tenant",
+		8:  "gap_unproven_drops",
+		9:  "gap_port_down",
+		10: "gap_missed_drops",
 	}
 	DropGapCause_value = map[string]int32{
 		"drop_gap_cause_unspecified": 0,
@@ -72,6 +76,7 @@ var (
 		"gap_before_tenant":          7,
 		"gap_unproven_drops":         8,
 		"gap_port_down":              9,
+		"gap_missed_drops":           10,
 	}
 )
 
@@ -740,7 +745,7 @@ const file_hoptrace_v1_drops_proto_rawDesc = "" +
 	"\n" +
 	"start_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
 	"\bend_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\x12/\n" +
-	"\x05cause\x18\x03 \x01(\x0e2\x19.hoptrace.v1.DropGapCauseR\x05cause*\xfa\x01\n" +
+	"\x05cause\x18\x03 \x01(\x0e2\x19.hoptrace.v1.DropGapCauseR\x05cause*\x90\x02\n" +
 	"\fDropGapCause\x12\x1e\n" +
 	"\x1adrop_gap_cause_unspecified\x10\x00\x12\x13\n" +
 	"\x0fgap_not_watched\x10\x01\x12\x13\n" +
@@ -751,7 +756,9 @@ const file_hoptrace_v1_drops_proto_rawDesc = "" +
 	"\x14gap_user_space_drops\x10\x06\x12\x15\n" +
 	"\x11gap_before_tenant\x10\a\x12\x16\n" +
 	"\x12gap_unproven_drops\x10\b\x12\x11\n" +
-	"\rgap_port_down\x10\tB=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
+	"\rgap_port_down\x10\t\x12\x14\n" +
+	"\x10gap_missed_drops\x10\n" +
+	"B=Z;github.com/curiocloud/hoptrace/proto/hoptrace/v1;hoptracev1b\x06proto3"
 
 var (
 	file_hoptrace_v1_drops_proto_rawDescOnce sync.Once

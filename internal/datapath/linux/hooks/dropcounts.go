@@ -63,6 +63,8 @@ type DropCounter struct {
 	program *ebpf.Program
 	// counts has an Event for each DropKey: that of its first packet, with the Count of all. A key has the value of generations.
 	counts, reasons, generations, overflows *ebpf.Map
+	// qdiscDrops has the QdiscDrops of each interface.
+	qdiscDrops *ebpf.Map
 	// relations has the Relation of each interface that has one, and storedRelations mirrors it.
 	relations         *ebpf.Map
 	storedRelations   map[uint32]Relation
@@ -78,6 +80,7 @@ func (h *Hooks) LoadDropCounter(isCounted func(name string) bool) (_ *DropCounte
 		&c.counts:      describeTable[DropKey, Event]("drop_counts", ebpf.Hash, maxDropKeyCount, 0),
 		&c.reasons:     describeTable[uint32, uint32]("drop_reasons", ebpf.Hash, maxReasonCount, 0),
 		&c.relations:   describeTable[uint32, Relation]("drop_links", ebpf.Hash, 2*maxInterfaceCount, unix.BPF_F_NO_PREALLOC),
+		&c.qdiscDrops:  describeTable[uint32, QdiscDrops]("drop_qdiscs", ebpf.Hash, maxInterfaceCount, unix.BPF_F_NO_PREALLOC),
 		&c.generations: describeTable[uint32, uint32]("drop_epoch", ebpf.Array, 1, 0),
 		&c.overflows:   describeTable[uint32, uint64]("drop_excess", ebpf.Array, 1, 0),
 	} {
@@ -184,10 +187,11 @@ func (c *DropCounter) build(a assembler) {
 			a.Set(key.Field("reason"), a.readDropReason())
 			bpf.Lookup[uint32](a.Builder, c.reasons, key.Field("reason"), done)
 		})
+		a.Set(key.Field("InterfaceIndex"), bpf.At[uint32](device, a.kernel.deviceIndex))
+		c.countQdiscDrop(a, key)
 		etherType := getBufferField[uint16](a.kernel.drops.etherType).BigEndian()
 		a.JumpIf(done, bpf.All(etherType.IsNot(unix.ETH_P_IP), etherType.IsNot(unix.ETH_P_IPV6)))
 		a.Set(key.Field("InputIndex"), getBufferField[uint32](a.kernel.inputIndex))
-		a.Set(key.Field("InterfaceIndex"), bpf.At[uint32](device, a.kernel.deviceIndex))
 		event := bpf.DeclareZero[Event](a.Builder)
 		a.parseDroppedPacket(event, etherType.Is(unix.ETH_P_IP))
 		a.requireLostPacket(event, key.Field("reason"), done)
