@@ -41,14 +41,14 @@ func (h *dropHistory) addPortGap(added portGap) {
 		}
 	}
 	if h.portGaps = append(h.portGaps, added); len(h.portGaps) > maxDropEventCount {
-		h.portGapsSince, h.portGaps = h.portGaps[0].end, h.portGaps[1:]
+		h.forgottenGapsDuration, h.portGaps = h.portGaps[0].end-h.startTime, h.portGaps[1:]
 	}
 }
 
 // addDeclaredGaps adds the gaps of DeclareDropGap. The history's mutex is held.
 func (r *dropReport) addDeclaredGaps() {
 	h, nameHash, allHash := r.history, hashPortName(r.port), hashPortName(AllPorts)
-	r.addGap(timeSpan{h.startTime, h.portGapsSince}, pb.DropGapCause_gap_not_watched)
+	r.addGap(timeSpan{h.startTime, h.startTime + h.forgottenGapsDuration}, pb.DropGapCause_gap_not_watched)
 	for _, gap := range h.portGaps {
 		// The earlier minutes may be another tenant's.
 		if gap.nameHash == nameHash || gap.nameHash == allHash {

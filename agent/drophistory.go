@@ -105,9 +105,9 @@ type dropHistory struct {
 	portChanges      []portChange
 	portChangesSince time.Duration
 	unwatchedSpans   []timeSpan
-	// portGaps is complete from portGapsSince on.
-	portGaps      []portGap
-	portGapsSince time.Duration
+	// portGaps is complete from forgottenGapsDuration after startTime on.
+	portGaps              []portGap
+	forgottenGapsDuration time.Duration
 	// userSpaceDropsSince is valid if hasUserSpaceDrops is set.
 	hasUserSpaceDrops   bool
 	userSpaceDropsSince time.Duration
