@@ -313,7 +313,7 @@ func (a *Agent) checkConnectionEnd(t *trace, c *connection) {
 	keyTime := a.now()
 	noteEnd := func() {
 		if ended := t.claims.endedConnections; time.Duration(c.requestTime.Load()) <= keyTime && len(ended) < minEndedConnectionCount && !slices.Contains(ended, c) {
-			t.claims.endedConnections = append(ended, c)
+			t.claims.endedConnections = append(t.claims.endedConnections, c)
 		}
 	}
 	if c.isClosing.Load() {
