@@ -60,7 +60,7 @@ var sourceMutations = []mutation{
 	replace("compact mark", "a replayed arrive is judged by an earlier watermark", "internal/verdict/evidence/join.go",
 		"return watermark != nil && v.time", "return false && v.time"),
 	replace("compact mark", "a claim covers packets from before it is complete", "internal/verdict/evidence/claims.go",
-		" && epoch.clock.Latest(status.GetCompleteSince()) <= departure.StartTime", ""),
+		" && epoch.clock.Latest(completeSince) <= departure.StartTime", ""),
 	replace("compact mark", "a watermark covers a claim whose records follow it", "internal/verdict/evidence/claims.go",
-		"case isCovered && status.GetRecordCount() <= epoch.Watermark().GetRecordCount():", "case isCovered:"),
+		"case isCovered && recordCount <= epoch.Watermark().GetRecordCount():", "case isCovered:"),
 }
