@@ -26,6 +26,8 @@ const (
 	maxMarkRateDivisor               = 64
 	// The divisor is halved after a time without a backlog, which doubles whenever that brings the backlog back.
 	minRecoveryTime, maxRecoveryTime = 2 * time.Second, 16 * time.Second
+	// It also rises while a backlog drains. Down to twice the divisor at which that began, it is halved after overshootRecoveryTime.
+	overshootRecoveryTime = 500 * time.Millisecond
 )
 
 // backlogLevel is how full a receive queue has been.
@@ -53,7 +55,9 @@ type loadMonitor struct {
 	divisorExponent                                 int
 	hasRecovered                                    bool
 	changeTime, sendTime, backlogTime, recoveryTime time.Duration
-	omissionEndTime                                 time.Duration
+	// The latest backlog began at insufficientExponent.
+	insufficientExponent int
+	omissionEndTime      time.Duration
 }
 
 // NoteReceiveBacklog reports that share, from 0 to 1, of a queue that waits for the switch's CPU is in use. A datapath with
@@ -120,6 +124,9 @@ func (m *loadMonitor) adjustDivisor(now time.Duration, level backlogLevel, recor
 		if m.backlogTime = now; m.divisorExponent > 0 && !m.hasRecovered && now < m.changeTime+divisorSettlingTime {
 			return
 		}
+		if m.hasRecovered || m.divisorExponent == 0 {
+			m.insufficientExponent = m.divisorExponent
+		}
 		if isRelapse {
 			m.recoveryTime = min(2*m.recoveryTime, maxRecoveryTime)
 		} else if m.divisorExponent == 0 {
@@ -129,8 +136,16 @@ func (m *loadMonitor) adjustDivisor(now time.Duration, level backlogLevel, recor
 			m.divisorExponent++
 		}
 		m.changeTime, m.hasRecovered = now, false
-	case m.divisorExponent > 0 && now >= max(m.backlogTime, m.changeTime)+m.recoveryTime:
+	case m.divisorExponent > 0 && now >= max(m.backlogTime, m.changeTime)+m.getRecoveryTime():
 		m.divisorExponent--
 		m.changeTime, m.hasRecovered = now, true
 	}
+}
+
+// getRecoveryTime returns the time without a backlog after which the current divisor is halved.
+func (m *loadMonitor) getRecoveryTime() time.Duration {
+	if m.divisorExponent > m.insufficientExponent+1 {
+		return overshootRecoveryTime
+	}
+	return m.recoveryTime
 }

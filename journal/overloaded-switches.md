@@ -18,6 +18,7 @@ The [budget of marks](mark-budget.md) is a fixed number, knows nothing of a swit
 
 A datapath reports how full a receive queue is. From an eighth on the divisor doubles, and from half on, or with drops, it quadruples: every 250 ms, up to 64. Without that report, a receive delay in which the switch logs 1,024 records counts.
 After 2 s without a backlog the divisor is halved. That time doubles, up to 16 s, whenever the backlog returns.
+The divisor also rises while a backlog drains, so the steps down to twice the value at which that began take only 0.5 s.
 
 Below 500 records a second the divisor does not rise. The marks are then not the cause, and the few traces of a gateway that overflows by itself keep their full rate.
 
@@ -41,6 +42,10 @@ The first reproducer limited the gateway to 1.35 times the CPU time that it used
 | With the divisor | 4 | 0 | 21,805 to 38,706 | All `no_loss` |
 
 `hot-gateway-vxlan --scale 0.2 --seed 71003` overloads no switch on those cores. It was 100% conclusive, with an excess p99 of 0.32 s, and lost no datagram.
+
+At full size on 32 idle cores, one run of that seed lost no datagram and failed no gate. But it scored only 59% conclusive, with a median wait of 62 s. Of the 220 listed misses, 219 were a true `no_loss` on under 80% of the reference's sample, because the window ended first.
+That run preceded the fast steps down, whose effect at full size is not measured. With them the reproducer lost nothing in 4 runs, with 20,116 to 43,864 marks.
+Lengthening the window by the time that the divisor has cost would complete the samples. It was not tried.
 
 ## Cost
 
