@@ -353,6 +353,15 @@ A review of 866ae004 built bad histories that the checks accepted. A model that 
 
 **CI.** It ran no check of a verdict on the product. It now runs `compact-short`: about 195 traces of 11 flows, with held records, restarts and a killed collector, 15 checks and 12 mutations.
 It leaves out the checks of delays, rates and conclusiveness, which need idle cores, and the flows with damaged marks or retransmissions, which break `early_ends` by a known issue.
+It passed 8 of 8 runs on three shared cores, in 76 to 114 s. Three of them ran at once beside nine busy loops.
+
+**Other runs with the restored checks,** on three shared cores. Only unchanged checks failed.
+
+| run | seed | traces | violations |
+|---|---|---|---|
+| `support` | 94003 | 751 | 1 `conclusiveness`: `sample_incomplete` for the 10 replies of a healthy wildcard. |
+| `health` | 94005 | 923 | 2 `conclusiveness`: `sample_incomplete` for a flow with fragments and duplicates. |
+| `real-hosts` | 94006 | 245 | 1 `expectations`: 100 denied packets are a `gap_unproven_drops` instead of a count. Their destination has never sent, so the bridge probably floods them. |
 
 **Still weak.**
 
