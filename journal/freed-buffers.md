@@ -22,13 +22,15 @@ The other replies are unproven. To call them delivered, a verdict would need the
 
 ## Copies in the history
 
-A count has no visit, so it cannot know whether another copy arrived. The agent does not know a guest's Ethernet address either.
+A count has no visit, so it cannot know whether another copy arrived.
 
 | option | result |
 |---|---|
 | Omit a flooded frame's drops | An untrue zero if the destination's own port drops them. |
 | Note each packet's port in the ingress program, by the address of its buffer | Not built. It costs every packet, and the allocator reuses the address at once. |
 | **Keep the frame's addresses in the key, ask the bridge, and give a gap in doubt** | Chosen. The same lookup finds the sender behind a routed bridge. The addresses are in the key only at bridges and at unlisted interfaces. |
+
+With the bridge as the only witness, the audit's 100 denied pings to a guest that had never sent became a gap. So a drop also counts at a port whose guest has the frame's address. The peer of a veth interface shows that address, and libvirt repeats it in that of a TAP interface (not tested).
 
 The first version gave a down port's gap only to that port, and did not follow veth pairs between bridges. Of 70 generated hosts, it left three switches with an untrue zero (seeds 21, 47 and 52).
 

@@ -6,8 +6,8 @@
 
 **Cause.** Only the copies of multicast and broadcasts were left out.
 
-**Fix.** A drop at a member of a bridge counts only if the bridge has the destination there. Otherwise it gives the gap `gap_unproven_drops`. See [the design](../freed-buffers.md).
+**Fix.** A drop at a member of a bridge counts only if the bridge has the destination there, or the port's guest is known to have that address. Otherwise it gives the gap `gap_unproven_drops`. See [the design](../freed-buffers.md).
 
 **Test.** `hosts/drops-count-flooded-copies`, and `hosts/drops-equal-guest-loss --flood`.
 
-**Cost.** Real drops of a flooded flow are a gap, and no longer a count.
+**Cost.** Real drops of a flooded flow are a gap, and no longer a count, at a port that does not show its guest's address.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/agent"
@@ -186,6 +187,30 @@ func (t *addressTables) mayBeCopy(view *hostView, key *hooks.DropKey) bool {
 	case isFromVM && view.bridges[input] == bridge && bridge.memberCount == 2:
 		return false
 	default:
-		return !slices.Contains(t.listMembers(view, bridge, destination), current)
+		return !slices.Contains(t.listMembers(view, bridge, destination), current) && (!view.isPort(current) || !isGuestAddress(view, current, destination))
 	}
+}
+
+// isGuestAddress reports whether address is known to be that of the guest's end of the port with portIndex. A bridge forgets the
+// address of a guest that sends nothing.
+func isGuestAddress(view *hostView, portIndex uint32, address hardwareAddress) bool {
+	// libvirt gives a TAP interface its guest's address, with this first byte.
+	const tapAddressPrefix = 0xFE
+	if own := view.addresses[portIndex]; own[0] == tapAddressPrefix && slices.Equal(own[1:], address[1:]) {
+		return true
+	}
+	port, err := netlink.LinkByIndex(int(portIndex))
+	if err != nil || port.Type() != "veth" || port.Attrs().NetNsID < 0 {
+		return false
+	}
+	request, peer := nl.NewNetlinkRequest(unix.RTM_GETLINK, 0), nl.NewIfInfomsg(unix.AF_UNSPEC)
+	peer.Index = int32(port.Attrs().ParentIndex)
+	request.AddData(peer)
+	request.AddData(nl.NewRtAttr(unix.IFLA_TARGET_NETNSID, nl.Uint32Attr(uint32(port.Attrs().NetNsID))))
+	messages, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWLINK)
+	if err != nil || len(messages) == 0 {
+		return false
+	}
+	link, err := netlink.LinkDeserialize(nil, messages[0])
+	return err == nil && slices.Equal([]byte(link.Attrs().HardwareAddr), address[:])
 }
