@@ -116,9 +116,10 @@ func (c *Collector) noteTick(tick *pb.Tick, address, name string, isConfigured b
 
 // keepSession connects to the controller at address again and again, until ctx ends.
 func (c *Collector) keepSession(ctx context.Context, address string, isConfigured bool) {
-	hasLogged := false
+	hasLogged, wasEarlier := false, false
 	for startTime := time.Now(); ; startTime = time.Now() {
-		hadTick, err := c.runSession(ctx, address, isConfigured)
+		hadTick, err := c.runSession(ctx, address, isConfigured, wasEarlier)
+		wasEarlier = errors.Is(err, errEarlierController) || wasEarlier && !hadTick
 		if ctx.Err() == nil && !errors.Is(err, errSessionReplaced) && (hadTick || !hasLogged) {
 			hasLogged = true
 			c.config.Logger.Warn("no session with a controller", "address", address, "error", err)
@@ -141,8 +142,9 @@ func (c *Collector) dialController(ctx context.Context, address string) (*tls.Co
 	return connection.(*tls.Conn), nil
 }
 
-// runSession returns the cause for which the session has ended.
-func (c *Collector) runSession(ctx context.Context, address string, isConfigured bool) (hadTick bool, err error) {
+// runSession returns the cause for which the session has ended. If the controller wasEarlier, it gets no status before an acceptable
+// tick, because a status makes it assign traces to this collector.
+func (c *Collector) runSession(ctx context.Context, address string, isConfigured, wasEarlier bool) (hadTick bool, err error) {
 	if c.loop.isStuck(c.now()) {
 		return false, errStuckLoop
 	}
@@ -160,7 +162,9 @@ func (c *Collector) runSession(ctx context.Context, address string, isConfigured
 	identity, _ := pki.ParseIdentity(certificate) // The handshake has parsed it.
 	transport := &sessionTransport{end: end, queued: make(chan struct{}, 1)}
 	writer.Go(func() { end(transport.writeReports(ctx, connection)) })
-	transport.Send(c.buildStatusReport())
+	if !wasEarlier {
+		transport.Send(c.buildStatusReport())
+	}
 
 	var session *engine.Session // It belongs to the event loop.
 	c.loop.post(func() { session = c.engine.OpenSession(identity.Name, transport) })

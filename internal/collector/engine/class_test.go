@@ -82,6 +82,17 @@ func TestInteractiveTraceIsAdvancedAndSentBeforeAFlood(t *testing.T) {
 	if len(agent.statuses) <= floodCount/2 || len(requestedTags) <= floodCount {
 		t.Errorf("%d requests were sent in the end, and %d traces have made one; expected most, and over %d", len(agent.statuses), len(requestedTags), floodCount)
 	}
+	sentTags := map[uint64]bool{}
+	agent.statusDelay = 100 * time.Millisecond
+	for range 100 {
+		for _, status := range agent.statuses {
+			sentTags[status.GetTag()] = true
+		}
+		w.runFor(agent.statusDelay / 2)
+	}
+	if len(sentTags) <= floodCount {
+		t.Errorf("the requests of %d traces were sent once the agent answered, expected over %d", len(sentTags), floodCount)
+	}
 }
 
 func TestExpectedStartWaitFollowsTheRateOfStarts(t *testing.T) {
