@@ -24,6 +24,9 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [ovn-dependencies](ovn-dependencies.md) | Read OVN's rows by ID, take new peers from their tunnels, and give way to a port's rate limit | A joining chassis cost the southbound database over 1 s for each agent, and now costs it nothing |
 | [linux-compact-mark](linux-compact-mark.md) | Set the outer TTL at the underlay, and split a TCP buffer to mark one segment | 20 of 20 cells on VXLAN and 8 of 8 on OVN, from 0; a traced bulk flow on a CPU-bound path loses 16 to 37% |
 | [bulk-tcp](bulk-tcp.md) | Keep splitting a buffer where the queue has room, and keep the 16-byte mark | Whole buffers clear no healthy TCP flow; a traced flow loses 7 to 23%, against a goal of 2% |
+| [whole-buffers](whole-buffers.md) | A TCP buffer leaves whole, and its outer TTL tells the receiver which segment is marked | Replaces the split of the two entries above, which dropped segments in four ways |
+| [claims-by-key](claims-by-key.md) | Traces that share a selector get only the visits that their own leaves name | 600 traces of 10 flows take 0.6 GiB instead of 8 |
+| [delivery-counters](delivery-counters.md) | Count a wildcard's packets at each port that delivers a mark | Four false all-clears are withheld, without a site |
 | [linux-fingerprints](linux-fingerprints.md) | Keep the Linux agent's fingerprints in two shared rings in the kernel | No user-space work for a packet, and a busy flow does not overwrite a quiet one |
 | [arming-ahead](arming-ahead.md) | One standing rule for all tags is the default | Excess p99 of 0.15 s, against 3.4 s for a rule for each trace |
 | [both-directions](both-directions.md) | Divide grants by the measured rates of the two directions | Excess p99 from 6.7 to 1.8 s; the target of 1 s is missed |
@@ -33,6 +36,8 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | entry | decision | result |
 |---|---|---|
 | [failover-groups](failover-groups.md) | The inventory declares who can share a tunnel address, and every standby must count before a mark proves a loss | Three wrong answers fail closed; an unlisted standby is a limit of the method |
+| [reception](reception.md) | A receiver states which tunnels it watched | Seven ways to name a healthy link now name the host, or nothing |
+| [expected-exits](expected-exits.md) | One search decides where an address belongs | Four total outages no longer give `no_loss` |
 | [watermark](watermark.md) | Read the time, drain every queue, then read the record count | Silence proves something only after a watermark. Evidence groups the packets that have the same records |
 | [facts-and-proofs](facts-and-proofs.md) | Each claim is a list of premises over facts with intervals | Replaced four passes of special cases. 40,012 verdicts of 0.1.0 still verify |
 | [counts-in-verdicts](counts-in-verdicts.md) | Counts withhold a verdict, and never name a site | Tells lost packets from stripped marks. surplus replaces its rules for links and for packets after the last mark |
@@ -62,6 +67,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [tenant-traffic-cost](tenant-traffic-cost.md) | Alternate the modes in slices of 18 ms | Noise fell from 20% to 4%, still too much for a 2% target. Replaced by tenant-traffic |
 | [tenant-traffic](tenant-traffic.md) | Measure pinned processes side by side; keep counts in the table's slots | Resolves 2%, and traced flows miss that target. flow-counters has later figures |
 | [linux-agent](linux-agent.md) | eBPF programs take one offered mark at a time from package `agent` | Unmodified OVN can start a trace, and the sampler exists once |
+| [freed-buffers](freed-buffers.md) | Traces and the drop history share the tests of which freed buffer is a lost packet | Three ways to name a healthy host, and seven wrong histories, are gone |
 | [open-vswitch-evidence](open-vswitch-evidence.md) | Increment the hop index by the CRC's linearity; prove sends with a packet socket | 10 flows, and no change of the mark |
 
 ## Collectors
@@ -78,6 +84,8 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [late-advances](late-advances.md) | A late advance postpones no fetch, excuses no dead switch, and moves the deadline at most three times | The longest wait of a full `zone-loss` fell from 299 to 84 s |
 | [slow-collectors](slow-collectors.md) | A lagging collector measures its share of a core | With 2% of one, the longest wait fell from 55 to 4.2 s |
 | [mark-budget](mark-budget.md) | Traces reserve their rates along their paths, and batch traces pause without room | A gateway stays within its budget, with the same verdicts |
+| [overloaded-switches](overloaded-switches.md) | A switch that falls behind gives the collectors a divisor for the rates | A hot gateway on VXLAN loses no packet, and 59% of its traces are conclusive |
+| [request-window](request-window.md) | A window of bytes bounds the unanswered requests to an agent | A busy agent recovers from a pause |
 | [collector-cost](collector-cost.md) | Fewer messages, one event loop, and admission of whole traces | Cost follows the number of messages, not their size |
 | [collector-variants](collector-variants.md) | Reused memory, resumed TLS sessions and a smaller heap goal | 7 to 10% less CPU time, part of it spent on a quarter less memory. About 7 ms a trace remain, against a goal of 2.5 |
 | [collector-cpu](collector-cpu.md) | Huge pages, fewer advances, and a pointer-free index of compact leaves | 19% less CPU time, at about 5 ms a trace against a goal of 3.3; handshakes and messages take 2.1 ms |

@@ -8,7 +8,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// These tests check that a verdict's wording is true at the limits in docs/limits.md.
+// These tests check that a verdict's wording is true at the limits in docs/limits.md and docs/known-issues.md.
 
 func runForTrace(t *testing.T, script string) *pb.Trace {
 	t.Helper()
