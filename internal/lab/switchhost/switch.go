@@ -109,8 +109,8 @@ func (s *hostedSwitch) Send(peer string, link pb.Link, datagram []byte) (err err
 
 // getOuterHeader returns the header that sendFromSocket gives, and for which a trunk stands.
 func (s *hostedSwitch) getOuterHeader(peer string, link pb.Link, _ flow.Tuple) agent.OuterHeader {
-	source := s.address.resolveTunnel(link)
-	return agent.OuterHeader{Source: source.Addr(), Destination: s.worker.fleet.addresses[peer].Tunnel.Addr(), SourcePort: source.Port()}
+	source, destination := s.address.resolveTunnel(link), s.worker.fleet.addresses[peer].resolveTunnel(link)
+	return agent.OuterHeader{Source: source.Addr(), Destination: destination.Addr(), SourcePort: source.Port(), DestinationPort: destination.Port()}
 }
 
 // sendFromSocket sends from the switch's own socket, whose address tells the receiver which switch sent datagram.
