@@ -2139,6 +2139,12 @@ components:
             type: string
             title: value
           description: The tenant of each NIC's network. A network that has left the inventory has none.
+        network_gateway_ids:
+          type: array
+          items:
+            type: string
+          title: network_gateway_ids
+          description: The gateway_ids of the NICs' networks.
       title: GetVMResponse
       additionalProperties: false
     hoptrace.v1.GetVMResponse.TenantsByNetworkIdEntry:

@@ -145,7 +145,7 @@ const maxNICUpdateCount = 100
 
 // updateNIC stores nic with the current values of the fields that are not given, on condition that they are still current.
 func (s *session) updateNIC(service inventoryService, nic *pb.NIC, isGiven func(flagName string) bool) error {
-	existing, err := findNIC(s.ctx, service, nic.GetVm(), nic.GetName())
+	existing, networkGatewayIDs, err := findNIC(s.ctx, service, nic.GetVm(), nic.GetName())
 	if err != nil {
 		return err
 	}
@@ -159,10 +159,16 @@ func (s *session) updateNIC(service inventoryService, nic *pb.NIC, isGiven func(
 			keepExisting()
 		}
 	}
-	// A NIC that is its own gateway stays so when it moves.
+	// A NIC that is its own gateway stays so when it moves. A gateway of the network does not move with a VM that it has run.
 	nic.GatewayIds = slices.Clone(existing.GetGatewayIds())
-	if index := slices.Index(nic.GetGatewayIds(), existing.GetSwitchId()); index >= 0 {
-		nic.GatewayIds[index] = nic.GetSwitchId()
+	index := slices.Index(nic.GetGatewayIds(), existing.GetSwitchId())
+	if index >= 0 && !slices.Contains(nic.GetGatewayIds(), nic.GetSwitchId()) {
+		if slices.Contains(networkGatewayIDs, existing.GetSwitchId()) {
+			nic.GatewayIds = append(nic.GatewayIds, nic.GetSwitchId())
+		} else {
+			nic.GatewayIds[index] = nic.GetSwitchId()
+		}
+		s.printNotice("The NIC's switch was one of its gateway_ids, which become %s.", strings.Join(nic.GetGatewayIds(), ", "))
 	}
 	request := &pb.UpdateInventoryRequest{
 		Put: &pb.InventoryEntries{Nics: []*pb.NIC{nic}}, ExpectedNics: []*pb.NIC{cmp.Or(existing, &pb.NIC{Vm: nic.GetVm(), Name: nic.GetName()})},
@@ -171,19 +177,19 @@ func (s *session) updateNIC(service inventoryService, nic *pb.NIC, isGiven func(
 }
 
 // findNIC returns nil if the inventory has no such NIC.
-func findNIC(ctx context.Context, service inventoryService, vm, name string) (*pb.NIC, error) {
+func findNIC(ctx context.Context, service inventoryService, vm, name string) (nic *pb.NIC, networkGatewayIDs []string, err error) {
 	response, err := service.GetVM(ctx, connect.NewRequest(&pb.GetVMRequest{Vm: vm}))
 	if connect.CodeOf(err) == connect.CodeNotFound {
-		return nil, nil
+		return nil, nil, nil
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	nics := response.Msg.GetNics()
 	if index := slices.IndexFunc(nics, func(nic *pb.NIC) bool { return nic.GetName() == name }); index >= 0 {
-		return nics[index], nil
+		return nics[index], response.Msg.GetNetworkGatewayIds(), nil
 	}
-	return nil, nil
+	return nil, nil, nil
 }
 
 func newUpdateSwitchCommand() *cobra.Command {

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -110,6 +111,7 @@ func (c *Controller) GetVM(ctx context.Context, request *connect.Request[pb.GetV
 			return nil, c.convertError(ctx, err)
 		}
 		if network != nil {
+			response.NetworkGatewayIds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(response.GetNetworkGatewayIds(), network.GetGatewayIds()))))
 			response.TenantsByNetworkId[network.GetId()] = network.GetTenant()
 		}
 		if index == 0 {

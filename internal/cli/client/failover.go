@@ -238,7 +238,7 @@ func isAnswer(err error) bool {
 func isPermanent(err error) bool {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, isNotTLS := errors.AsType[tls.RecordHeaderError](err)
-	return isUntrusted || isNotTLS || errors.Is(err, proto.Error)
+	return isUntrusted || isNotTLS || errors.Is(err, proto.Error) || connect.CodeOf(err) == connect.CodeDataLoss
 }
 
 func parseRetryAfter(err error) (time.Duration, bool) {

@@ -816,8 +816,10 @@ type GetVMResponse struct {
 	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// The tenant of each NIC's network. A network that has left the inventory has none.
 	TenantsByNetworkId map[string]string `protobuf:"bytes,3,rep,name=tenants_by_network_id,json=tenantsByNetworkId,proto3" json:"tenants_by_network_id,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The gateway_ids of the NICs' networks.
+	NetworkGatewayIds []string `protobuf:"bytes,4,rep,name=network_gateway_ids,json=networkGatewayIds,proto3" json:"network_gateway_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetVMResponse) Reset() {
@@ -867,6 +869,13 @@ func (x *GetVMResponse) GetTenant() string {
 func (x *GetVMResponse) GetTenantsByNetworkId() map[string]string {
 	if x != nil {
 		return x.TenantsByNetworkId
+	}
+	return nil
+}
+
+func (x *GetVMResponse) GetNetworkGatewayIds() []string {
+	if x != nil {
+		return x.NetworkGatewayIds
 	}
 	return nil
 }
@@ -1086,11 +1095,12 @@ const file_hoptrace_v1_inventory_proto_rawDesc = "" +
 	"\rexpected_nics\x18\x03 \x03(\v2\x10.hoptrace.v1.NICR\fexpectedNics\"\x19\n" +
 	"\x17UpdateInventoryResponse\"\x1e\n" +
 	"\fGetVMRequest\x12\x0e\n" +
-	"\x02vm\x18\x01 \x01(\tR\x02vm\"\xfb\x01\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\"\xab\x02\n" +
 	"\rGetVMResponse\x12$\n" +
 	"\x04nics\x18\x01 \x03(\v2\x10.hoptrace.v1.NICR\x04nics\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12e\n" +
-	"\x15tenants_by_network_id\x18\x03 \x03(\v22.hoptrace.v1.GetVMResponse.TenantsByNetworkIdEntryR\x12tenantsByNetworkId\x1aE\n" +
+	"\x15tenants_by_network_id\x18\x03 \x03(\v22.hoptrace.v1.GetVMResponse.TenantsByNetworkIdEntryR\x12tenantsByNetworkId\x12.\n" +
+	"\x13network_gateway_ids\x18\x04 \x03(\tR\x11networkGatewayIds\x1aE\n" +
 	"\x17TenantsByNetworkIdEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"7\n" +
