@@ -112,3 +112,24 @@ func TestImportKeepsTheUpdatesThatAddTheSecondSource(t *testing.T) {
 		t.Errorf("an import whose network another source has created meanwhile ends with %v, expected ErrMergeOutdated", err)
 	}
 }
+
+func TestOvertakenImportKeepsTheOtherInventoryAndCanMergeAgain(t *testing.T) {
+	t.Parallel()
+	for _, hasInventory := range []bool{false, true} {
+		_, client := storetest.StartServer(t, storetest.NewConfig(t))
+		s := storetest.Open(t, client)
+		if hasInventory {
+			requireNoError(t, mergeSource(t, s, "a", 5)())
+		}
+		outdated := mergeSource(t, s, "a", 7)
+		requireNoError(t, mergeSource(t, s, "a", 1)())
+		_, err := s.RemoveUnusedGenerations(t.Context(), 0)
+		requireNoError(t, err)
+		if err := outdated(); !errors.Is(err, store.ErrMergeOutdated) {
+			t.Errorf("the overtaken import ends with %v, expected ErrMergeOutdated", err)
+		}
+		requireNICs(t, s, "a1 10.0.0.1")
+		requireNoError(t, mergeSource(t, s, "a", 7)())
+		requireNICs(t, s, "a7 10.0.0.7")
+	}
+}
