@@ -16,9 +16,12 @@ const maxRoutedDestinationCount = 8
 // resolveDestination adds the NICs at which the packets of the traced network for address belong.
 func (r *resolver) resolveDestination(ctx context.Context, address netip.Addr) error {
 	owners, err := r.view.FindAddressOwners(ctx, r.network, address)
-	if err != nil || owners.Scope != pb.AddressOwner_owned_in_other_network {
-		r.addDestinationHints(owners.NICs)
+	if err != nil {
 		return err
+	}
+	if owners.Scope != pb.AddressOwner_owned_in_other_network {
+		r.addDestinationHints(owners.NICs)
+		return r.addTransitHints(ctx, owners.NICs)
 	}
 	if hasOneNetwork(owners.NICs) {
 		r.addDestinationHints(owners.NICs)
@@ -27,6 +30,34 @@ func (r *resolver) resolveDestination(ctx context.Context, address netip.Addr) e
 		r.addDestinations(pb.Direction_forward, owners.NICs[:min(len(owners.NICs), maxRoutedDestinationCount)]...)
 	}
 	r.plan.Destinations[len(r.plan.Destinations)-1].IsRouted = true
+	r.allowReentry(address)
+	return r.addTransitHints(ctx, owners.NICs)
+}
+
+// allowReentry lists address, which the forward destination has in another network than the source's, as public unless it is
+// in a private range. The route to it may then leave at one external port and enter at another.
+func (r *resolver) allowReentry(address netip.Addr) {
+	for _, destination := range r.plan.GetDestinations() {
+		if destination.GetDirection() == pb.Direction_forward && !address.IsPrivate() {
+			destination.PublicAddresses = sortUnique(append(destination.PublicAddresses, address.String()))
+		}
+	}
+}
+
+// addTransitHints adds the routers and gateways through which packets reach those of nics that are not in the traced network.
+func (r *resolver) addTransitHints(ctx context.Context, nics []*pb.NIC) error {
+	for _, nic := range nics[:min(len(nics), maxRoutedDestinationCount)] {
+		if nic.GetNetworkId() == r.network.GetId() {
+			continue
+		}
+		network, err := r.view.GetNetwork(ctx, nic.GetNetworkId())
+		if err != nil {
+			return err
+		}
+		r.addHints(network.GetRouterIds())
+		r.addHints(network.GetGatewayIds())
+		r.addHints(nic.GetGatewayIds())
+	}
 	return nil
 }
 

@@ -34,7 +34,7 @@ func (r *resolver) findSources(ctx context.Context, source netip.Prefix, destina
 }
 
 // selectRoutedSources returns those of candidates, which have source in other networks of the tenant, whose packets for destinations
-// can be for the traced NIC. It refuses the request if they are in several networks.
+// can be for the traced NIC, or none if those packets enter at its gateways. It refuses the request if they are in several networks.
 func (r *resolver) selectRoutedSources(ctx context.Context, source netip.Addr, candidates []*pb.NIC, destinations []netip.Prefix) (sources []*pb.NIC, err error) {
 	for _, candidate := range candidates {
 		// An address of the sender's own network is not routed.
@@ -53,6 +53,9 @@ func (r *resolver) selectRoutedSources(ctx context.Context, source netip.Addr, c
 	if len(sources) == 0 {
 		return nil, nil
 	}
+	if isExternal, err := r.isRoutedExternally(ctx, sources, source, destinations); err != nil || isExternal {
+		return nil, err
+	}
 	if !hasOneNetwork(sources) {
 		var ports []string
 		for _, nic := range sources[:min(len(sources), table.MaxAddressMatchCount)] {
@@ -66,6 +69,33 @@ func (r *resolver) selectRoutedSources(ctx context.Context, source netip.Addr, c
 	r.network.RouterIds = sortUnique(slices.Concat(r.network.GetRouterIds(), sourceNetwork.GetRouterIds()))
 	r.network.GatewayIds = sortUnique(slices.Concat(r.network.GetGatewayIds(), sourceNetwork.GetGatewayIds()))
 	return sources, err
+}
+
+// isRoutedExternally reports whether the packets of sources for destinations are expected at the traced NIC's gateways, with their
+// addresses unchanged: each source's network has gateways, and shares no gateway and no router with the traced one.
+func (r *resolver) isRoutedExternally(ctx context.Context, sources []*pb.NIC, source netip.Addr, destinations []netip.Prefix) (bool, error) {
+	// The gateways of r.network may be the NIC's own.
+	network, err := r.view.GetNetwork(ctx, r.network.GetId())
+	if err != nil || len(r.network.GetGatewayIds()) == 0 {
+		return false, err
+	}
+	switchIDs := slices.Concat(network.GetRouterIds(), network.GetGatewayIds())
+	isShared := func(switchID string) bool { return slices.Contains(switchIDs, switchID) }
+	for _, nic := range sources {
+		other, err := r.view.GetNetwork(ctx, nic.GetNetworkId())
+		if err != nil || len(other.GetGatewayIds()) == 0 || slices.ContainsFunc(slices.Concat(other.GetRouterIds(), other.GetGatewayIds()), isShared) {
+			return false, err
+		}
+	}
+	for _, destination := range destinations {
+		if source.IsPrivate() && !destination.Addr().IsPrivate() && len(destinations) == 1 {
+			return false, nil // A source NAT replaces source.
+		}
+		if isAmbiguous, err := r.isSharedAtGateways(ctx, destination.Addr()); err != nil || isAmbiguous {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 func (r *resolver) addGatewayOrigins(ctx context.Context, selector flow.Selector) error {

@@ -190,6 +190,11 @@ func (r *resolver) resolveInbound(ctx context.Context, selector flow.Selector) e
 		receivers = append(receivers, sharers...)
 	}
 	r.addDestinationHints(receivers)
+	if len(sources) > 0 && sources[0].GetNetworkId() != r.network.GetId() {
+		for _, destination := range destinations {
+			r.allowReentry(destination.Addr())
+		}
+	}
 	return nil
 }
 

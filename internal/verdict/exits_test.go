@@ -15,9 +15,12 @@ func TestExternalPortIsADeliveryOnlyForAnAddressOutsideTheCloud(t *testing.T) {
 		owner       pb.AddressOwner
 		expected    string
 	}{
-		"no NIC has the address":    {nil, pb.AddressOwner_owned_by_no_nic, "no_loss delivered=1"},
-		"a public address":          {&pb.Destination{Addresses: []string{"10.0.2.9"}, PublicAddresses: []string{address}}, 0, "inconclusive mark_lost c unproven=1"},
-		"a wrong translation":       {&pb.Destination{Addresses: []string{"10.0.2.9"}}, 0, elsewhere},
+		"no NIC has the address": {nil, pb.AddressOwner_owned_by_no_nic, "no_loss delivered=1"},
+		"a public address":       {&pb.Destination{Addresses: []string{"10.0.2.9"}, PublicAddresses: []string{address}}, 0, "inconclusive mark_lost c unproven=1"},
+		"a wrong translation":    {&pb.Destination{Addresses: []string{"10.0.2.9"}}, 0, elsewhere},
+		"a routed global address": {
+			&pb.Destination{Addresses: []string{address}, PublicAddresses: []string{address}, IsRouted: true}, pb.AddressOwner_owned_in_other_network, "inconclusive mark_lost c unproven=1",
+		},
 		"another network of theirs": {&pb.Destination{Addresses: []string{address}, IsRouted: true}, pb.AddressOwner_owned_in_other_network, elsewhere},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -36,6 +39,30 @@ func TestExternalPortIsADeliveryOnlyForAnAddressOutsideTheCloud(t *testing.T) {
 				t.Errorf("exit_port = %q, expected external", cause.GetExitPort())
 			}
 		})
+	}
+}
+
+func TestPublicAddressIsDeliveredOnlyToANICThatListsIt(t *testing.T) {
+	const publicAddress, otherAddress = "203.0.113.7", "10.0.2.10"
+	for owner, expected := range map[pb.AddressOwner]string{
+		pb.AddressOwner_owned_by_port: "no_loss delivered=1", pb.AddressOwner_owned_as_public_address: "inconclusive delivered_elsewhere c unproven=1",
+	} {
+		s := newScript()
+		s.tuple.Destination = netip.MustParseAddr(publicAddress)
+		s.destinations = []*pb.Destination{{Direction: pb.Direction_forward, Addresses: []string{"10.0.2.9"}, PublicAddresses: []string{publicAddress}, Ports: []string{"db/eth0"}}}
+		s.translatedOwners = []*pb.PortAddress{
+			{Port: "vm/eth0", Address: publicAddress, IsTranslated: true, Owner: owner},
+			{Port: "vm/eth0", Address: otherAddress, IsTranslated: true, Owner: pb.AddressOwner_owned_by_port},
+		}
+		s.armAll()
+		packetID := s.mark(s.a)
+		s.b.arrive(packetID)
+		s.tuple.Destination = netip.MustParseAddr(otherAddress)
+		s.b.logAt(s.b.computeTime(packetID), packetID, s.b.makeEvent(pb.EventKind_leave))
+		s.c.forward(packetID)
+		s.tuple.Destination = netip.MustParseAddr(publicAddress)
+		s.finish(s.a, s.b, s.c)
+		s.checkInAnyOrder(t, expected)
 	}
 }
 

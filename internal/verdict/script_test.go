@@ -60,6 +60,8 @@ type script struct {
 	listedSwitchIDs []string
 	// owners are the answers of the inventory about the destination of tuple, by port.
 	owners map[string]pb.AddressOwner
+	// translatedOwners are its answers about packets whose destination was translated.
+	translatedOwners []*pb.PortAddress
 }
 
 type scriptHop struct {
@@ -218,6 +220,7 @@ func (s *script) finish(hops ...*scriptHop) {
 func (s *script) buildEvidence(t testing.TB, reports []report) *pb.Evidence {
 	t.Helper()
 	log := evidence.Log{ListedSwitchIDs: s.listedSwitchIDs}
+	log.Owners.AddAnswers(s.translatedOwners)
 	for port, owner := range s.owners {
 		log.Owners.AddAnswers([]*pb.PortAddress{{Port: port, Address: s.tuple.Destination.String(), Owner: owner}})
 	}

@@ -92,6 +92,7 @@ func newExpectedExit(direction pb.Direction, destination *pb.Destination) *expec
 func (s *summarizer) checkUnlistedPort(records []record, held *record, expected *expectedExit, senders map[portAddress]bool) {
 	event, address := s.log.events[held.eventIndex], s.log.tuples[held.flowIndex].Destination
 	isExternal, isLeave := event.GetLink() == pb.Link_external_port || event.GetPeer() == agent.ExternalPortName, event.GetKind() == pb.EventKind_leave
+	firstAddress := s.log.tuples[records[0].flowIndex].Destination
 	switch {
 	case event.GetIsUnread():
 		// The packet waits at the port, which may be its destination's.
@@ -103,11 +104,25 @@ func (s *summarizer) checkUnlistedPort(records []record, held *record, expected 
 		// A switch that has no name "<vm>/<nic>" for a port reports its interface, which may be that of any NIC.
 		held.isAtOtherPort, held.mayBeDestination = true, isLeave && !isExternal && !strings.Contains(event.GetPeer(), "/")
 		held.mayReenter = isExternal && isLeave && expected.publicAddresses[address] && !s.isTurnedBack(records, held)
+	case expected.endsAtNIC && isLeave && strings.Contains(event.GetPeer(), "/") && firstAddress != address && expected.publicAddresses[firstAddress] &&
+		!s.sharesPublicAddress(event.GetPeer(), firstAddress):
+		// A NAT rule has translated the destination's public address to another NIC, whose replies prove nothing.
+		held.isAtOtherPort, held.mayBeDestination = true, false
 	default:
 		isAtDestination, owner := s.isAtDestination(records, held, expected, senders, isExternal)
 		held.isAtOtherPort, held.mayBeDestination = !isAtDestination, !isAtDestination && isLeave
-		held.mayReenter = held.mayBeDestination && isExternal && owner == pb.AddressOwner_owned_as_public_address
+		held.mayReenter = held.mayBeDestination && isExternal && (owner == pb.AddressOwner_owned_as_public_address || expected.publicAddresses[address])
 	}
+}
+
+// sharesPublicAddress reports whether the NIC of port lists address too, as the backends of a load balancer do.
+func (s *summarizer) sharesPublicAddress(port string, address netip.Addr) bool {
+	owner, isKnown := s.log.Owners.findOwner(ownerQuestion{portAddress{port, address}, true}, true)
+	if !isKnown {
+		s.evidence.HasUnverifiedPorts = !s.log.Owners.IsProvisional
+		return s.log.Owners.IsProvisional
+	}
+	return owner == pb.AddressOwner_owned_by_port
 }
 
 // isTurnedBack reports whether the packet of records entered at an external port with the destination address that it has at held.
