@@ -4,6 +4,7 @@ package pathmtu
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -23,8 +24,9 @@ import (
 const (
 	// MinMTU is taken to be the least MTU of any path, as IPv6 requires.
 	MinMTU = 1280
-	// RequestIdentification is that of the IPv4 header of each request. A datapath recognizes the ICMP errors about those by it.
-	RequestIdentification = 0x7E5B
+	// RequestIdentification and RequestChecksum are the IP identification and the ICMP checksum of each IPv4 request. Every ICMP error
+	// quotes both, so a datapath can tell those about the requests from those about a guest's behind source NAT.
+	RequestIdentification, RequestChecksum = 0x7E5B, 0xC3A9
 	// A size does not fit if rejectionCount attempts lose the request of that size and none of the control requests after it.
 	// A path that loses half of all round trips then passes for too small less than once in 500,000 tests.
 	rejectionCount = 12
@@ -198,10 +200,21 @@ func (p *prober) sendRequest(size int) (err error) {
 	if err != nil {
 		return err
 	}
+	if p.address.Is4() {
+		setRequestChecksum(message)
+	}
 	if _, err := p.socket.WriteTo(append(header, message...), &net.IPAddr{IP: p.address.AsSlice()}); !errors.Is(err, unix.EMSGSIZE) && !errors.Is(err, unix.ENOBUFS) {
 		return err
 	}
 	return nil
+}
+
+// setRequestChecksum gives message, an ICMP echo request whose data is 0, RequestChecksum. The first word of the data keeps that valid.
+func setRequestChecksum(message []byte) {
+	const checksumOffset = 2
+	sum := uint32(binary.BigEndian.Uint16(message[checksumOffset:])) + uint32(^uint16(RequestChecksum))
+	binary.BigEndian.PutUint16(message[echoHeaderSize:], uint16(sum+sum>>16))
+	binary.BigEndian.PutUint16(message[checksumOffset:], RequestChecksum)
 }
 
 // receiveReply returns the sequence number of the next reply.

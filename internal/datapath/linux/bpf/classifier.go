@@ -22,7 +22,7 @@ const (
 // socketBuffer is struct __sk_buff, the context of a tc program.
 type socketBuffer struct {
 	Length           uint32
-	_                uint32
+	PacketType       uint32
 	Mark             uint32
 	_                [5]uint32
 	Priority         uint32
@@ -35,7 +35,7 @@ type socketBuffer struct {
 	SegmentationSize uint32
 }
 
-// SocketBuffer returns the field of a tc program's context that has name: Length, Mark, Priority, IngressIndex, InterfaceIndex,
+// SocketBuffer returns the field of a tc program's context that has name: Length, PacketType, Mark, Priority, IngressIndex, InterfaceIndex,
 // TCIndex, Data, DataEnd or SegmentationSize.
 func SocketBuffer(name string) Memory { return At[socketBuffer](Context(), 0).Field(name) }
 

@@ -109,7 +109,10 @@ func (a assembler) buildEgress(isUnderlay bool) {
 		var headerOffset, optionOffset bpf.Memory
 		if isUnderlay {
 			headerOffset, optionOffset = p.parseTunnel(a.getGlobals(), event, "Destination")
-			a.If(a.isFollowed(socketMark), func() { a.restoreCriticalBit(p, headerOffset, optionOffset) })
+			a.If(a.isFollowed(socketMark), func() {
+				p.readOuterSource(event)
+				a.restoreCriticalBit(p, headerOffset, optionOffset)
+			})
 		} else {
 			a.Set(event.Field("PortIndex"), interfaceIndex)
 		}
@@ -123,7 +126,11 @@ func (a assembler) buildEgress(isUnderlay bool) {
 			found := a.findOwnSlot(event, socketMark, unmarked)
 			a.hideFromVerifier(event)
 			if a.setTime(event); isUnderlay {
-				a.If(optionOffset.Is(0), func() { a.sendCompactMark(p, event, found) })
+				a.Block(func(unchanged bpf.Label) {
+					a.JumpIf(unchanged, optionOffset.IsNot(0))
+					a.skipTransitPacket(event.Field("OuterDestination"), unchanged)
+					a.sendCompactMark(p, event, found)
+				})
 			} else {
 				a.addRequest(event)
 			}

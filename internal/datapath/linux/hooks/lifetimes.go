@@ -31,11 +31,14 @@ func (a assembler) noteArrivalLifetime() {
 
 // restoreOuterLifetime undoes sendCompactMark for the arriving tunnel packet of event, which p has parsed. headerOffset is that of its
 // tunnel header. Before the first unmarked packet of its outer flow, it assumes that the sender has the TTL of the own interface.
-func (a assembler) restoreOuterLifetime(p *parser, event, headerOffset bpf.Memory) {
+// An unmarked packet in a routing loop passes through every TTL of a mark, and would never expire if its TTL were raised. Only a packet that
+// ends at this host is therefore changed. A higher TTL also needs allowsIncrease and a known local address.
+func (a assembler) restoreOuterLifetime(p *parser, event, headerOffset bpf.Memory, allowsIncrease bool) {
 	a.Block(func(end bpf.Label) {
 		// No interface takes a packet with that OrdinaryLifetime, and no sender marks a buffer of another protocol.
 		a.JumpIf(end, event.Field("OrdinaryLifetime").Is(mark.CompactTTL), bpf.All(bpf.SocketBuffer("SegmentationSize").IsNot(0), event.Field("Protocol").IsNot(unix.IPPROTO_TCP)))
 		bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), end)
+		a.requireLocalDelivery(event, end)
 		sourcePort := bpf.Declare[uint16](a.Builder)
 		p.read(sourcePort, headerOffset.Plus(-udpHeaderSize))
 		lifetime := a.Save(a.getArrivalLifetime(event.Field("Peer"), sourcePort).Value)
@@ -43,6 +46,11 @@ func (a assembler) restoreOuterLifetime(p *parser, event, headerOffset bpf.Memor
 			routerCount := bpf.Constant(mark.CompactTTL).Subtract(event.Field("OuterLifetime")).Mask(maxRouterCount)
 			a.Set(lifetime, event.Field("OrdinaryLifetime").Subtract(routerCount))
 		})
+		if isIncrease := lifetime.IsAbove(event.Field("OuterLifetime")); allowsIncrease {
+			a.If(isIncrease, func() { a.requireLocalAddress(event.Field("OuterDestination"), end) })
+		} else {
+			a.JumpIf(end, isIncrease)
+		}
 		a.setOuterLifetime(p, event, lifetime.Value)
 	})
 }

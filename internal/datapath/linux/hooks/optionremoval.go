@@ -63,7 +63,8 @@ func (a assembler) requireRemovableOption(event, optionOffset bpf.Memory, unreco
 			event.Field("FragmentOffset").Or(event.Field("FragmentLength")).IsNot(0), event.Field("Size").Plus(ethernetHeaderSize).DiffersFrom(bpf.SocketBuffer("Length")),
 			event.Field("Sequence").SwapBigEndian(2).Add(networkHeaderSize).DiffersFrom(event.Field("Size")),
 			optionOffset.Plus(markOptionSize).IsAbove(bpf.SocketBuffer("DataEnd").Subtract(bpf.SocketBuffer("Data"))))
-		bpf.Lookup[uint32](a.Builder, a.tables.localAddresses, event.Field("OuterDestination"), unrecognized)
+		a.requireLocalAddress(event.Field("OuterDestination"), unrecognized)
+		a.requireLocalDelivery(event, unrecognized)
 		// A virtual NIC may pass on a packet whose outer checksum is still to be computed. No helper moves the position of that.
 		udpOffset := readKernel[uint16](a, bpf.Context(), a.kernel.networkHeader).Add(networkHeaderSize)
 		a.JumpIf(unrecognized, bpf.All(readKernel[uint16](a, bpf.Context(), a.kernel.checksumStart).Equals(udpOffset),

@@ -37,7 +37,7 @@ func (a assembler) buildUnderlayIngress() {
 		a.Block(func(bpf.Label) {
 			a.JumpIf(done, a.Call(asm.FnMapLookupElem, bpf.Map(a.tables.foreignAddresses), event.Field("OuterDestination").Address()).IsNot(0))
 		})
-		isMarked := a.detectCompactMark(event, func() { a.restoreOuterLifetime(p, event, headerOffset) })
+		isMarked := a.detectCompactMark(event, func() { a.restoreOuterLifetime(p, event, headerOffset, true) })
 		a.appendFingerprints(event, isMarked.Value, bpf.Constant(1))
 		a.Block(func(counted bpf.Label) {
 			a.If(isMarked.Is(0), func() {
@@ -87,7 +87,7 @@ func isProbe(encoded bpf.Memory) bpf.Condition {
 
 // buildProbeFilter is the program that discards probes while no agent runs. The kernel would ignore the mark's option,
 // and give them to a guest. It follows buildUnderlayIngress, and also removes the option from other packets, and restores an outer
-// TTL that no agent has.
+// TTL that no agent has. It never raises one, because nothing updates its tables after the agent has stopped.
 func (a assembler) buildProbeFilter() {
 	a.Block(func(done bpf.Label) {
 		a.skipTunnelPacketWithoutMark(a.peekInPlace, false, done, func(bpf.Memory, bpf.Memory) { a.Jump(done) })
@@ -97,7 +97,7 @@ func (a assembler) buildProbeFilter() {
 			a.requireFilteredInterface(done)
 			p.parseFrame(event)
 			a.hideFromVerifier(event)
-			a.If(bpf.Any(hasCompactLifetime(event), hasBufferLifetime(event)), func() { a.restoreOuterLifetime(p, event, headerOffset) })
+			a.If(bpf.Any(hasCompactLifetime(event), hasBufferLifetime(event)), func() { a.restoreOuterLifetime(p, event, headerOffset, false) })
 			a.Jump(done)
 		})
 		p.read(event.Field("Mark"), optionOffset.Plus(optionHeaderSize))
