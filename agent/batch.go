@@ -87,7 +87,7 @@ func (e *event) encode() *pb.Event {
 		MarkMissing: e.markMissing || e.hasCompactMark, HasCompactMark: e.hasCompactMark, HopLimit: uint32(e.hopLimit), ConcurrentCount: uint32(e.concurrentCount),
 		ReceiveDelayed: e.receiveDelayExponent > 0, ReceiveDelayExponent: uint32(e.receiveDelayExponent),
 		FragmentOffset: uint32(e.fragmentOffset), FragmentLength: uint32(e.fragmentLength), IsFlooded: e.isFlooded, IsUnread: e.isUnread, IsRouted: e.isRouted,
-		IsAddressed: e.isAddressed, IsOuterFragment: e.isOuterFragment, OuterHeader: e.outerHeader.encode(),
+		IsAddressed: e.isAddressed, IsOuterFragment: e.isOuterFragment, OuterHeader: e.outerHeader.encode(), SiblingCount: uint32(e.siblingCount),
 	}
 	if e.kind == pb.EventKind_error {
 		message.Drop = e.drop.encode()

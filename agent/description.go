@@ -16,7 +16,7 @@ type LimitationReporter interface {
 
 // describe is called without the lock.
 func (a *Agent) describe() *pb.AgentDescription {
-	description := &pb.AgentDescription{Version: version.Get()}
+	description := &pb.AgentDescription{Version: version.Get(), SupportsEvidenceV6: true}
 	if reporter, isReporter := a.config.Datapath.(LimitationReporter); isReporter {
 		reported := reporter.ListLimitations()
 		for _, limitation := range reported[:min(len(reported), maxLimitationCount)] {

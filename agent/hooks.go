@@ -58,6 +58,9 @@ type Packet struct {
 	OuterHeader *OuterHeader
 	// ConcurrentCount may be set for the leave of a marked packet. It is as in pb.Event.
 	ConcurrentCount uint16
+	// SiblingCount is the number of other segments whose outer TTL changes with the compact mark of this one. It is used for
+	// ArriveMarked and LeaveToTunnel.
+	SiblingCount uint16
 	// FlowCounter is used only with Config.Offload.
 	FlowCounter FlowCounter
 	// ReceiveDelay is how long the packet waited in this switch before ArriveFromTunnel, or 0 if that is unknown.
@@ -255,7 +258,7 @@ func (a *Agent) handleLeave(visit Visit, peer string, link pb.Link, sentMark []b
 		parsed, err := mark.Parse(sentMark)
 		departure.hasCompactMark = sentMark == nil && a.isSentCompact(visit, packet) && packet.getFingerprint() != 0
 		if departure.hasCompactMark {
-			departure.hopLimit = packet.HopLimit
+			departure.hopLimit, departure.siblingCount = packet.HopLimit, packet.SiblingCount
 		}
 		departure.markMissing = !departure.hasCompactMark && (err != nil || parsed != visit.computeNextMark())
 		departure.isRouted, departure.outerHeader = !packet.IsFlooded && !packet.MayBeFlooded, internOuterHeader(packet.OuterHeader)

@@ -73,6 +73,8 @@ type offerState struct {
 	drawCount uint64
 	// arrivedCount counts the marks for which ArriveMarked has been called.
 	arrivedCount uint32
+	// siblingCount is the sum of their Packet.SiblingCount.
+	siblingCount uint64
 	// matchedCount, and markableCount of those, were read at pollTime. hasTraffic is set if markableCount had grown since
 	// the reading before.
 	hasTraffic                  bool
@@ -108,6 +110,7 @@ func (a *Agent) ArriveMarked(assigned mark.Mark, packet *Packet) Visit {
 	a.appendRecord(visit, s.makeArriveEvent(), a.countVisit(visit, countingPoint{kind: pb.EventKind_arrive, port: s.port}, packet), packet)
 	if packet.FragmentOffset == 0 {
 		s.offer.arrivedCount++
+		s.offer.siblingCount += uint64(packet.SiblingCount)
 	}
 	if s.offer.isOffered && s.offer.offered.Mark.PacketID == assigned.PacketID {
 		now := a.now()

@@ -146,9 +146,10 @@ func (o *outline) addDeparture(log *recordLog, added departure) bool {
 		added.echoIdentifier = 0
 	}
 	if logged.kind != pb.EventKind_leave || logged.fragmentOffset != 0 || len(*listed) == maxDepartureCount || slices.ContainsFunc(*listed, func(other departure) bool {
-		// A departure stands for every outer header, hop limit and concurrent count.
+		// A departure stands for every outer header, hop limit, concurrent count and sibling count.
 		known := &log.events[other.eventIndex]
 		logged.outerHeader, logged.hopLimit, logged.concurrentCount = known.outerHeader, known.hopLimit, known.concurrentCount
+		logged.siblingCount = known.siblingCount
 		if other.eventIndex != added.eventIndex && *known != logged {
 			return false
 		}

@@ -29,7 +29,7 @@ type event struct {
 	isOuterFragment                            bool
 	isAddressed, hasCompactMark                bool
 	fragmentOffset, fragmentLength             uint16
-	concurrentCount                            uint16
+	concurrentCount, siblingCount              uint16
 	link                                       pb.Link
 	peer                                       string
 	outerHeader                                outerHeaderHandle

@@ -121,8 +121,8 @@ func decodeEvent(message *pb.Event) event {
 		markMissing: message.GetMarkMissing() && !message.GetHasCompactMark(), hasCompactMark: message.GetHasCompactMark(), hopLimit: uint8(message.GetHopLimit()),
 		isFlooded: message.GetIsFlooded(), isUnread: message.GetIsUnread(), receiveDelayExponent: uint8(message.GetReceiveDelayExponent()),
 		concurrentCount: uint16(message.GetConcurrentCount()), isAddressed: message.GetIsAddressed(), outerHeader: decodeOuterHeader(message.GetOuterHeader()),
-		isOuterFragment: message.GetIsOuterFragment(),
-		isRouted:        message.GetIsRouted(), fragmentOffset: uint16(message.GetFragmentOffset()), fragmentLength: uint16(message.GetFragmentLength()),
+		isOuterFragment: message.GetIsOuterFragment(), siblingCount: uint16(message.GetSiblingCount()),
+		isRouted: message.GetIsRouted(), fragmentOffset: uint16(message.GetFragmentOffset()), fragmentLength: uint16(message.GetFragmentLength()),
 		drop: Drop{
 			Reason: drop.GetReason(), Queue: drop.GetQueue(), MTU: drop.GetMtu(), IsRuleUnknown: drop.GetIsRuleUnknown(),
 			RuleID: drop.GetRuleId(), RuleGroup: drop.GetRuleGroup(), RuleText: drop.GetRuleText(),

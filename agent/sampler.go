@@ -158,7 +158,7 @@ func (a *Agent) describeSampler(s *sampler, now time.Duration) *pb.SamplerStatus
 	a.copyStalls(s, now)
 	status := &pb.SamplerStatus{
 		SamplerId: s.id, State: s.state, Error: s.errorText, HasRefusedGrant: s.hasRefusedGrant, MarkedCount: s.markedCount, MarkLimit: s.markLimit,
-		MatchedCount: a.countMatchedPackets(s), WindowUsed: int64(s.computeWindowUsed(now)),
+		MatchedCount: a.countMatchedPackets(s), WindowUsed: int64(s.computeWindowUsed(now)), SiblingCount: s.offer.siblingCount,
 		CompetingTraceCount: s.countCompetitors(), DisplacedCount: s.displacedCount + s.countDisplaced(now, 0), Stalls: encodeStalls(s.stalls),
 	}
 	if a.describeMatches(s, status); s.follower != nil {

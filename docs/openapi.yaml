@@ -1541,6 +1541,12 @@ components:
           type: boolean
           title: is_outer_fragment
           description: Set on an arrive from a tunnel if only the first fragment of the tunnel packet is known to have arrived.
+        sibling_count:
+          type: integer
+          title: sibling_count
+          description: |-
+            On a leave with the compact mark: the other segments of the packet's buffer, whose outer TTL was changed with its own. Their
+             loss does not show that the link loses unmarked packets.
       title: Event
       additionalProperties: false
       description: Event is the part of a record that many packets of a trace share.
@@ -3852,6 +3858,13 @@ components:
             For a wildcard: those of sample_matches from the first to the last mark of each connection. Its unmarkable_count is a lower
              bound, and it is absent if that is 0.
           $ref: '#/components/schemas/hoptrace.v1.MatchCounts'
+        sibling_count:
+          type:
+            - integer
+            - string
+          title: sibling_count
+          format: int64
+          description: Those of matched_count that shared a buffer with a marked packet. See Event.sibling_count.
       title: SamplerStatus
       additionalProperties: false
     hoptrace.v1.SentTunnel:

@@ -188,6 +188,9 @@ func buildSwitchCheck(switchID string, answer *pb.AgentAnswer) *pb.SwitchCheck {
 	case answer.GetDescription() == nil:
 		ofAgent.Effect = "The agent is older than 0.4.0. It cannot follow plain VXLAN or full-size packets, does not describe its host, and on OVN it drops marked packets."
 		ofAgent.Remedy = "Upgrade the agent."
+	case !answer.GetDescription().GetSupportsEvidenceV6() && !slices.ContainsFunc(check.GetLimitations(), (*pb.Limitation).GetIsBlocking):
+		ofAgent.Effect = "The agent is that of 0.4.0. No link into it is named, and bulk TCP from a newer Linux agent arrives without marks."
+		ofAgent.Remedy = "Upgrade the agent."
 	}
 	if ofAgent.GetEffect() != "" {
 		check.Limitations = append(check.Limitations, ofAgent)

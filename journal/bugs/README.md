@@ -9,10 +9,13 @@ These share a test with a known issue. Most were fixed in part.
 - [agent-outage-voids-wildcard-trace](agent-outage-voids-wildcard-trace.md): A router without its agent voided every healthy trace of a wildcard
 - [bucket-404-duplicates-keys](bucket-404-duplicates-keys.md): An index without lost traces took their keys as new
 - [bucket-404-hides-traces](bucket-404-hides-traces.md): A plain 404 from a proxy emptied lists
+- [buffer-ttl-filter-blames-link](buffer-ttl-filter-blames-link.md): A trace lost whole buffers at a TTL filter, and named the link
 - [capture-on-bridge-blames-healthy-host](capture-on-bridge-blames-healthy-host.md): A capture on a bridge made a healthy host drop every packet
 - [changed-bucket-url-strands-segments](changed-bucket-url-strands-segments.md): Segments stayed in the old bucket after a change of the URL, and nothing showed it
+- [check-misses-unmarkable-buffers](check-misses-unmarkable-buffers.md): `hoptrace check` passed a TTL with which TCP buffers get no marks
 - [cut-collector-accuses-switch-at-deadline](cut-collector-accuses-switch-at-deadline.md): A collector that is cut off accuses a switch at a short deadline
 - [down-bystander-erases-drop-reason](down-bystander-erases-drop-reason.md): A port that is down erases the reason of a drop at another port
+- [downgrade-leaves-foreign-program](downgrade-leaves-foreign-program.md): After going back to 0.4.0, the agent names no nftables rule
 - [failed-restore-fills-disk](failed-restore-fills-disk.md): The segments of a failed restore left no space for the next
 - [flood-to-gateway-blames-gateway](flood-to-gateway-blames-gateway.md): A flood for a NIC that was down named the gateway
 - [flood-to-gateway-clears-down-port](flood-to-gateway-clears-down-port.md): A flood for a NIC that was down gave `no_loss`
@@ -25,6 +28,7 @@ These share a test with a known issue. Most were fixed in part.
 - [mark-drops-slow-flow-after-mtu-falls](mark-drops-slow-flow-after-mtu-falls.md): After the underlay's MTU fell, marks dropped a slow flow's full-size packets
 - [mark-misses-flow-cache](mark-misses-flow-cache.md): A mark made a packet miss the flow cache of Open vSwitch
 - [mtu-falls-during-trace-blames-link](mtu-falls-during-trace-blames-link.md): A link was named for packets that their marks took above a fallen MTU
+- [old-receiver-loses-buffer-marks](old-receiver-loses-buffer-marks.md): `hoptrace check` passed an agent of 0.4.0, which reads no mark of a buffer
 - [ovn-denial-without-drop-event](ovn-denial-without-drop-event.md): On OVN, an ACL that rejects or logs was never named
 - [ovn-early-replies-not-marked](ovn-early-replies-not-marked.md): The denial of an idle flow's first replies could give `no_loss`
 - [ovn-log-meter-blamed-as-rate-limit](ovn-log-meter-blamed-as-rate-limit.md): The meter of an ACL's log is named as a rate limit
@@ -223,6 +227,7 @@ These share a test with a known issue. Most were fixed in part.
 - [geneve-option-reorders-segments](geneve-option-reorders-segments.md): The Geneve option reordered a guest's TCP segments
 - [grown-cluster-split](grown-cluster-split.md): Empty disks formed a second cluster beside a grown one
 - [guard-ignores-own-progress](guard-ignores-own-progress.md): The disk guard ignored its own record of the others' logs
+- [guest-icmp-error-discarded](guest-icmp-error-discarded.md): The agent discarded a guest's ICMP error
 - [headline-omits-unsampled-replies](headline-omits-unsampled-replies.md): `no_loss` with a cap of 1 did not say that the replies were not sampled
 - [headline-reverses-link](headline-reverses-link.md): The headline reversed a link
 - [healed-partition-keeps-cluster-down](healed-partition-keeps-cluster-down.md): The cluster stayed down after a partition had healed
@@ -542,6 +547,7 @@ These share a test with a known issue. Most were fixed in part.
 - [restore-steps-erase-audit-log](restore-steps-erase-audit-log.md): The steps of a restore erased the audit log
 - [restore-then-update-erases-switches](restore-then-update-erases-switches.md): An update after a restore erased switches
 - [restored-summary-repeats-reason](restored-summary-repeats-reason.md): The summary of a restored trace gave its reason twice
+- [restored-ttl-makes-loop-endless](restored-ttl-makes-loop-endless.md): The agent raised the TTL of packets in a routing loop, which then never ended
 - [restored-ttl-reorders-segments](restored-ttl-reorders-segments.md): Each compact mark reordered TCP if the tunnel's TTL was not 64
 - [resumed-controller-claims-copies](resumed-controller-claims-copies.md): A resumed controller claimed to have the archive
 - [resumed-probes-count-as-bypassed](resumed-probes-count-as-bypassed.md): A resumed probe trace says that its flow enters elsewhere

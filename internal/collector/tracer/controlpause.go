@@ -22,8 +22,13 @@ type controlPause struct {
 	endTime       time.Duration
 }
 
+// countAltered returns the marked packets of o and their siblings, which are no controls.
+func (o *origin) countAltered() uint64 {
+	return uint64(o.sampler.GetMarkedCount()) + o.sampler.GetSiblingCount()
+}
+
 func (o *origin) countUnmarked() uint64 {
-	return o.sampler.GetMatchedCount() - min(o.sampler.GetMatchedCount(), uint64(o.sampler.GetMarkedCount()))
+	return o.sampler.GetMatchedCount() - min(o.sampler.GetMatchedCount(), o.countAltered())
 }
 
 // hasUncrossedLink reports whether the marks of o end on a counted link that none has crossed, and for which isSelected holds.
@@ -37,7 +42,7 @@ func (t *traceProgress) hasUncrossedLink(o *origin, isSelected func(*silentLink)
 func (c *samplerController) chooseControlLimit(o *origin) uint32 {
 	p, markedCount := &o.control, o.sampler.GetMarkedCount()
 	// Fewer than 1 in 5 packets are unmarked.
-	lacksControls := o.isOpen() && 4*o.countUnmarked() < uint64(markedCount)+4*controlPacketCount
+	lacksControls := o.isOpen() && 4*o.countUnmarked() < o.countAltered()+4*controlPacketCount
 	if p.state == pauseUnused && lacksControls && c.hasUncrossedLink(o, func(*silentLink) bool { return !c.analysis.hasStrippedMarks }) {
 		if markedCount < minSparseLossCount+c.countDiscoveryIDs(o) || !c.hasUncrossedLink(o, func(link *silentLink) bool { return c.now >= c.computeFirstProofTime(link) }) {
 			o.session.pollStatus(timing.counterReadInterval)
@@ -75,6 +80,6 @@ func (c *samplerController) updateControlRate(o *origin) {
 	case o.control.state != pauseOver || c.analysis.hasStrippedMarks || !c.hasUncrossedLink(o, (*silentLink).hasUnmarkedArrivals):
 		o.controlRate = 0
 	case o.controlRate == 0:
-		o.controlRate = o.measureMatchRate() / 2
+		o.controlRate = o.measureMatchRate() / 2 / (1 + float64(o.sampler.GetSiblingCount())/float64(max(1, o.sampler.GetMarkedCount())))
 	}
 }

@@ -61,6 +61,7 @@ func (d *datapath) addSend(v *visit, event *hooks.Event, packet *agent.Packet, p
 			DestinationPort: d.view.Load().findSolePort(link),
 		}
 	}
+	send.packet.SiblingCount = max(packet.SiblingCount, v.siblingCount)
 	// Without OVN, only the operator's flows know why Open vSwitch chose a peer.
 	send.packet.MayBeFlooded = !d.config.usesOVN && d.view.Load().hasOVSTunnel
 	if send.packet.IsFlooded = v.isFlooded; event.Link == 0 {

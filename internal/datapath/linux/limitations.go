@@ -39,7 +39,10 @@ func (d *datapath) refreshLimitations(refreshError error) {
 	for _, number := range slices.Sorted(maps.Keys(view.tunnelPorts)) {
 		if view.tunnelPorts[number].OrdinaryLifetime == 0 {
 			addIfSet(pb.LimitationTopic_topic_ttl, fmt.Sprintf("a tunnel on UDP port %d inherits its TTL, or has one that the compact mark cannot use", number),
-				"Packets in plain VXLAN and full-size packets leave without a mark.", "Give the tunnel interfaces a fixed TTL from 32 to 160, such as 64.")
+				"Packets in plain VXLAN and full-size packets leave without a mark.", "Give the tunnel interfaces a fixed TTL from 32 to 128, such as 64.")
+		} else if !hooks.CanCarryBufferMarks(view.tunnelPorts[number].OrdinaryLifetime) {
+			addIfSet(pb.LimitationTopic_topic_ttl, fmt.Sprintf("a tunnel on UDP port %d has the TTL %d", number, view.tunnelPorts[number].OrdinaryLifetime),
+				"TCP buffers of segmentation offload leave without a mark.", "Give the tunnel interfaces a fixed TTL from 32 to 128, such as 64.")
 		}
 	}
 	for _, outage := range d.ListOutages() {

@@ -55,6 +55,8 @@ type visit struct {
 	queuedIndexes []uint32
 	// queuedPeers has the tunnel addresses that have got one.
 	queuedPeers []hooks.Address
+	// siblingCount is the largest of the copies that have entered a qdisc, which may segment them.
+	siblingCount uint16
 	// isFlooded is set if the switch has no port for its unicast destination, and downIndexes has the ports that got no copy
 	// because they were down.
 	isFlooded   bool
@@ -113,7 +115,7 @@ func (v *hostView) describePoint(event *hooks.Event) (packet agent.Packet, peer 
 		FragmentLength: event.FragmentLength, Time: time.Duration(event.Time),
 		FlowCounter:    agent.FlowCounter{ID: event.CounterID, Count: event.Count, QueueDropCount: event.QueueDropCount},
 		EchoIdentifier: event.EchoIdentifier, Fingerprint: event.Fingerprint, HopLimit: event.Lifetime,
-		ConcurrentCount: uint16(min(event.ConcurrentCount, math.MaxUint16)),
+		ConcurrentCount: uint16(min(event.ConcurrentCount, math.MaxUint16)), SiblingCount: uint16(max(event.SegmentCount, 1) - 1),
 	}
 	if packet.Size, packet.TCPFlags = event.DescribeMarkedSegment(); event.Link != 0 {
 		// The kernel counts each address of a peer by itself.
@@ -205,6 +207,7 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 		if event.Link != 0 && !slices.Contains(v.queuedPeers, event.Peer) {
 			v.queuedPeers = append(v.queuedPeers, event.Peer)
 		}
+		v.siblingCount = max(v.siblingCount, packet.SiblingCount)
 		if v.queuedCount++; len(view.lowerIndexes[event.InterfaceIndex]) > 0 {
 			v.stackedCopies = append(v.stackedCopies, *event)
 		}

@@ -41,7 +41,7 @@ type eventKey struct {
 	queue                                      pb.Queue
 	hopIndex, fragmentOffset, fragmentLength   uint32
 	mtu                                        uint32
-	concurrentCount                            uint32
+	concurrentCount, siblingCount              uint32
 	receiveDelayExponent                       uint32
 	markMissing, receiveDelayed, isRuleUnknown bool
 	isFlooded, isRouted                        bool
@@ -57,7 +57,7 @@ type eventKey struct {
 type eventTraits struct {
 	// rank orders the records of a packet by hop index and kind.
 	rank uint16
-	// promptIndex is that of the event without receive_delayed and concurrent_count. Those concern only slow links and counts, and
+	// promptIndex is that of the event without receive_delayed, concurrent_count and sibling_count. Those concern only slow links and counts, and
 	// would split a step group in two at each busy hop.
 	promptIndex    uint16
 	fragmentOffset uint16
@@ -324,7 +324,7 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 		reason: drop.GetReason(), queue: drop.GetQueue(), mtu: drop.GetMtu(), isRuleUnknown: drop.GetIsRuleUnknown(),
 		ruleID: drop.GetRuleId(), ruleGroup: drop.GetRuleGroup(), ruleText: drop.GetRuleText(),
 		ruleName: drop.GetRuleName(), isDefaultDeny: drop.GetIsDefaultDeny(), allowGroups: drop.GetAllowGroups(), detail: drop.GetDetail(),
-		tunnelPeer: drop.GetTunnelPeer(), isUnread: event.GetIsUnread(),
+		tunnelPeer: drop.GetTunnelPeer(), isUnread: event.GetIsUnread(), siblingCount: event.GetSiblingCount(),
 	}
 	if key.hasCompactMark {
 		// A later hop could get no higher index.
@@ -346,9 +346,9 @@ func (l *Log) internEvent(event *pb.Event) uint16 {
 			rank: uint16(event.GetHopIndex())<<2 | uint16(event.GetKind()), promptIndex: index, fragmentOffset: uint16(event.GetFragmentOffset()),
 			carriesMark: event.GetKind() == pb.EventKind_leave && proof.IsTunnel(event.GetLink()) && !event.GetMarkMissing(), isDelivery: proof.IsDelivery(event),
 		})
-		if event.GetReceiveDelayed() || event.GetConcurrentCount() > 0 {
+		if event.GetReceiveDelayed() || event.GetConcurrentCount() > 0 || event.GetSiblingCount() > 0 {
 			prompt := proto.CloneOf(event)
-			prompt.ReceiveDelayed, prompt.ReceiveDelayExponent, prompt.ConcurrentCount = false, 0, 0
+			prompt.ReceiveDelayed, prompt.ReceiveDelayExponent, prompt.ConcurrentCount, prompt.SiblingCount = false, 0, 0, 0
 			promptIndex := l.internEvent(prompt)
 			l.traits[index].promptIndex = promptIndex
 		}

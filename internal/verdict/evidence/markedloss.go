@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"slices"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -88,17 +89,21 @@ func computeSparingProbability(interval []passage) float64 {
 // unmarked packets arrived and its marked ones did not.
 func (s *summarizer) showsMarkedLossByRequest(link *suspectLink) bool {
 	sender := s.log.epochs[link.vanished[len(link.vanished)-1].from.epochIndex]
-	markTimes := map[uint32][]int64{}
+	marks := map[uint32][]passage{}
 	for _, mark := range link.vanished {
 		if mark.from.epochIndex == sender.index && s.log.traits[mark.from.eventIndex].fragmentOffset == 0 {
 			counterID := s.getRequestedCounterID(mark)
-			markTimes[counterID] = append(markTimes[counterID], sender.clock.Latest(mark.from.time))
+			marks[counterID] = append(marks[counterID], mark)
 		}
 	}
-	for counterID, times := range markTimes {
-		slices.Sort(times)
+	for counterID, counted := range marks {
+		slices.SortFunc(counted, func(left, right passage) int { return cmp.Compare(left.from.time, right.from.time) })
+		times, alteredSums := make([]int64, len(counted)), make([]int64, len(counted)+1)
+		for index, mark := range counted {
+			times[index], alteredSums[index+1] = sender.clock.Latest(mark.from.time), alteredSums[index]+s.countAlteredPackets(mark)
+		}
 		for _, receiver := range s.log.epochs {
-			if receiver.facts.GetSwitchId() == link.receiverID && !receiver.mayLackArrivals() && s.arrivesOnlyUnmarked(link, times,
+			if receiver.facts.GetSwitchId() == link.receiverID && !receiver.mayLackArrivals() && s.arrivesOnlyUnmarked(link, times, alteredSums,
 				s.listRequestedCounts(sender, link.receiverID, true, counterID), s.listRequestedCounts(receiver, link.senderID, false, counterID)) {
 				return true
 			}
@@ -108,16 +113,18 @@ func (s *summarizer) showsMarkedLossByRequest(link *suspectLink) bool {
 }
 
 // arrivesOnlyUnmarked compares the packets that arrived between two readings of the receiver with those that were sent,
-// of which the ones at markTimes were marked. Both readings lie within the time of those marks.
-func (s *summarizer) arrivesOnlyUnmarked(link *suspectLink, markTimes []int64, sent, received []countPoint) bool {
+// of which the ones at markTimes were marked. alteredSums[n] counts the first n of those with their siblings.
+// Both readings lie within the time of those marks.
+func (s *summarizer) arrivesOnlyUnmarked(link *suspectLink, markTimes, alteredSums []int64, sent, received []countPoint) bool {
 	findFirstAfter := func(time int64) int {
 		return slices.IndexFunc(sent, func(point countPoint) bool { return point.earliest >= time })
 	}
 	findLastBefore := func(time int64) int {
 		return len(slices.DeleteFunc(slices.Clone(sent), func(point countPoint) bool { return point.latest > time })) - 1
 	}
-	countSent := func(firstIndex, lastIndex int) (packetCount, markCount int64) {
-		return sent[lastIndex].count - sent[firstIndex].count, int64(countUntil(markTimes, sent[lastIndex].latest) - countUntil(markTimes, sent[firstIndex].latest))
+	countSent := func(firstIndex, lastIndex int) (packetCount, markCount, alteredCount int64) {
+		firstMark, lastMark := countUntil(markTimes, sent[firstIndex].latest), countUntil(markTimes, sent[lastIndex].latest)
+		return sent[lastIndex].count - sent[firstIndex].count, int64(lastMark - firstMark), alteredSums[lastMark] - alteredSums[firstMark]
 	}
 	startIndex := slices.IndexFunc(received, func(point countPoint) bool {
 		return point.earliest >= markTimes[0] && findLastBefore(point.earliest) >= 0
@@ -132,15 +139,15 @@ func (s *summarizer) arrivesOnlyUnmarked(link *suspectLink, markTimes []int64, s
 			continue
 		}
 		arrivedCount := end.count - start.count
-		maxSentCount, maxMarkCount := countSent(findLastBefore(start.earliest), findFirstAfter(end.latest))
-		minSentCount, minMarkCount := countSent(findFirstAfter(start.latest), findLastBefore(end.earliest))
+		maxSentCount, _, maxAlteredCount := countSent(findLastBefore(start.earliest), findFirstAfter(end.latest))
+		minSentCount, minMarkCount, minAlteredCount := countSent(findFirstAfter(start.latest), findLastBefore(end.earliest))
 		// The arrivals must include the flow's own unmarked packets, even if all those of other flows are among them.
-		ownCount := int64(unmarkedShare * float64(minMarkCount))
-		if isShared && arrivedCount-max(0, maxSentCount-maxMarkCount-ownCount) < max(minMarkedLossCount, ownCount/2) {
+		ownCount := max(0, int64(unmarkedShare*float64(minMarkCount))-(minAlteredCount-minMarkCount))
+		if isShared && arrivedCount-max(0, maxSentCount-maxAlteredCount-ownCount) < max(minMarkedLossCount, ownCount/2) {
 			continue
 		}
 		// Packets that lose only their mark would arrive too.
-		if arrivedCount >= max(minMarkedLossCount, 3*(maxSentCount-maxMarkCount)/4) && arrivedCount <= minSentCount-minMarkCount/2 {
+		if arrivedCount >= max(minMarkedLossCount, 3*(maxSentCount-maxAlteredCount)/4) && arrivedCount <= minSentCount-minAlteredCount/2 {
 			return true
 		}
 	}

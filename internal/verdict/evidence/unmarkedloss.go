@@ -67,10 +67,12 @@ func (s *summarizer) missesUnmarkedAfterAnchor(link *suspectLink) bool {
 		}
 		anchor := passages[tailIndex-1]
 		readings, clock := s.log.counters.get(anchor.to.counterNumber).readings, s.getClock(anchor.to)
-		for markIndex, mark := range passages[tailIndex:] {
+		var alteredCount int64
+		for _, mark := range passages[tailIndex:] {
+			alteredCount += s.countAlteredPackets(mark)
 			dueTime := s.getLeaveTime(mark.from) + s.evidence.GetTransitBound()
 			index := slices.IndexFunc(readings, func(value reading) bool { return clock.Earliest(value.time) >= dueTime })
-			if index >= 0 && subtractCounts(mark.from.flowCount, anchor.from.flowCount)-subtractCounts(readings[index].count, anchor.to.flowCount) > int64(markIndex+1) {
+			if index >= 0 && subtractCounts(mark.from.flowCount, anchor.from.flowCount)-subtractCounts(readings[index].count, anchor.to.flowCount) > alteredCount {
 				return true
 			}
 		}
@@ -110,11 +112,16 @@ func (s *summarizer) missesUnmarkedByRequest(link *suspectLink) bool {
 	})
 }
 
-// countMarksBetween returns how many vanished marks of link the sender may have counted after start and until end.
+// countAlteredPackets returns the number of packets whose outer headers the sender of mark has changed for it.
+func (s *summarizer) countAlteredPackets(mark passage) int64 {
+	return 1 + int64(s.log.events[mark.from.loggedEventIndex].GetSiblingCount())
+}
+
+// countMarksBetween returns how many vanished marks of link, with their siblings, the sender may have counted after start and until end.
 func (s *summarizer) countMarksBetween(link *suspectLink, start, end countPoint) (count int64) {
 	for _, mark := range link.vanished {
 		if s.getLeaveTime(mark.from) >= start.earliest && s.findVisitStart(mark) <= end.latest {
-			count++
+			count += s.countAlteredPackets(mark)
 		}
 	}
 	return count

@@ -229,9 +229,11 @@ type AgentDescription struct {
 	Version     string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
 	Limitations []*Limitation          `protobuf:"bytes,2,rep,name=limitations,proto3" json:"limitations,omitempty"`
 	// The answer to CollectorMessage.drop_query.
-	DropReport    *DropReport `protobuf:"bytes,360,opt,name=drop_report,json=dropReport,proto3" json:"drop_report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DropReport *DropReport `protobuf:"bytes,360,opt,name=drop_report,json=dropReport,proto3" json:"drop_report,omitempty"`
+	// Set by every agent that is newer than 0.4.0. The version of an embedded agent is that of its own program.
+	SupportsEvidenceV6 bool `protobuf:"varint,480,opt,name=supports_evidence_v6,json=supportsEvidenceV6,proto3" json:"supports_evidence_v6,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AgentDescription) Reset() {
@@ -283,6 +285,13 @@ func (x *AgentDescription) GetDropReport() *DropReport {
 		return x.DropReport
 	}
 	return nil
+}
+
+func (x *AgentDescription) GetSupportsEvidenceV6() bool {
+	if x != nil {
+		return x.SupportsEvidenceV6
+	}
+	return false
 }
 
 // SwitchCheck is the state of one switch now.
@@ -656,12 +665,13 @@ const file_hoptrace_v1_check_proto_rawDesc = "" +
 	"isBlocking\x12\x16\n" +
 	"\x06effect\x18\x03 \x01(\tR\x06effect\x12\x16\n" +
 	"\x06remedy\x18\x04 \x01(\tR\x06remedy\x12\x16\n" +
-	"\x06detail\x18\x05 \x01(\tR\x06detail\"\xa2\x01\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\"\xd5\x01\n" +
 	"\x10AgentDescription\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x129\n" +
 	"\vlimitations\x18\x02 \x03(\v2\x17.hoptrace.v1.LimitationR\vlimitations\x129\n" +
 	"\vdrop_report\x18\xe8\x02 \x01(\v2\x17.hoptrace.v1.DropReportR\n" +
-	"dropReport\"\xc9\x01\n" +
+	"dropReport\x121\n" +
+	"\x14supports_evidence_v6\x18\xe0\x03 \x01(\bR\x12supportsEvidenceV6\"\xc9\x01\n" +
 	"\vSwitchCheck\x12\x1b\n" +
 	"\tswitch_id\x18\x01 \x01(\tR\bswitchId\x12=\n" +
 	"\ftraceability\x18\x02 \x01(\x0e2\x19.hoptrace.v1.TraceabilityR\ftraceability\x12#\n" +

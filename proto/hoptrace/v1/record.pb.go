@@ -860,8 +860,11 @@ type Event struct {
 	IsUnread bool `protobuf:"varint,440,opt,name=is_unread,json=isUnread,proto3" json:"is_unread,omitempty"`
 	// Set on an arrive from a tunnel if only the first fragment of the tunnel packet is known to have arrived.
 	IsOuterFragment bool `protobuf:"varint,460,opt,name=is_outer_fragment,json=isOuterFragment,proto3" json:"is_outer_fragment,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// On a leave with the compact mark: the other segments of the packet's buffer, whose outer TTL was changed with its own. Their
+	// loss does not show that the link loses unmarked packets.
+	SiblingCount  uint32 `protobuf:"varint,480,opt,name=sibling_count,json=siblingCount,proto3" json:"sibling_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -1032,6 +1035,13 @@ func (x *Event) GetIsOuterFragment() bool {
 		return x.IsOuterFragment
 	}
 	return false
+}
+
+func (x *Event) GetSiblingCount() uint32 {
+	if x != nil {
+		return x.SiblingCount
+	}
+	return 0
 }
 
 // Gap declares records that were numbered and then discarded. A later Gap with the same
@@ -2212,8 +2222,10 @@ type SamplerStatus struct {
 	// For a wildcard: those of sample_matches from the first to the last mark of each connection. Its unmarkable_count is a lower
 	// bound, and it is absent if that is 0.
 	EnclosedMatches *MatchCounts `protobuf:"bytes,300,opt,name=enclosed_matches,json=enclosedMatches,proto3" json:"enclosed_matches,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Those of matched_count that shared a buffer with a marked packet. See Event.sibling_count.
+	SiblingCount  uint64 `protobuf:"varint,480,opt,name=sibling_count,json=siblingCount,proto3" json:"sibling_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SamplerStatus) Reset() {
@@ -2440,6 +2452,13 @@ func (x *SamplerStatus) GetEnclosedMatches() *MatchCounts {
 		return x.EnclosedMatches
 	}
 	return nil
+}
+
+func (x *SamplerStatus) GetSiblingCount() uint64 {
+	if x != nil {
+		return x.SiblingCount
+	}
+	return 0
 }
 
 // MatchCounts is the packets that matched a sampler in some period.
@@ -2814,7 +2833,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\fallow_groups\x18\x16 \x01(\tR\vallowGroups\x12\x17\n" +
 	"\x06detail\x18\x91\x01 \x01(\tR\x06detail\x12 \n" +
 	"\vtunnel_peer\x18\xb8\x03 \x01(\tR\n" +
-	"tunnelPeer\"\x94\x06\n" +
+	"tunnelPeer\"\xba\x06\n" +
 	"\x05Event\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.hoptrace.v1.EventKindR\x04kind\x12\x1b\n" +
 	"\thop_index\x18\x02 \x01(\rR\bhopIndex\x12%\n" +
@@ -2837,7 +2856,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\x13addressed_switch_id\x18\x83\x01 \x01(\tR\x11addressedSwitchId\x12<\n" +
 	"\fouter_header\x18\xde\x02 \x01(\v2\x18.hoptrace.v1.OuterHeaderR\vouterHeader\x12\x1c\n" +
 	"\tis_unread\x18\xb8\x03 \x01(\bR\bisUnread\x12+\n" +
-	"\x11is_outer_fragment\x18\xcc\x03 \x01(\bR\x0fisOuterFragment\"\xef\x02\n" +
+	"\x11is_outer_fragment\x18\xcc\x03 \x01(\bR\x0fisOuterFragment\x12$\n" +
+	"\rsibling_count\x18\xe0\x03 \x01(\rR\fsiblingCount\"\xef\x02\n" +
 	"\x03Gap\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\rR\rfirstSequence\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x12\x1d\n" +
@@ -2944,7 +2964,7 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\fDiscardCount\x12%\n" +
 	"\x04drop\x18\x01 \x01(\v2\x11.hoptrace.v1.DropR\x04drop\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\tR\x04port\x12!\n" +
-	"\fpacket_count\x18\x03 \x01(\x04R\vpacketCount\"\xbb\n" +
+	"\fpacket_count\x18\x03 \x01(\x04R\vpacketCount\"\xe1\n" +
 	"\n" +
 	"\rSamplerStatus\x12\x1d\n" +
 	"\n" +
@@ -2979,7 +2999,8 @@ const file_hoptrace_v1_record_proto_rawDesc = "" +
 	"\tcan_probe\x18x \x01(\bR\bcanProbe\x12:\n" +
 	"\x19datapath_unmarkable_count\x18y \x01(\x04R\x17datapathUnmarkableCount\x12*\n" +
 	"\x11has_refused_grant\x18F \x01(\bR\x0fhasRefusedGrant\x12D\n" +
-	"\x10enclosed_matches\x18\xac\x02 \x01(\v2\x18.hoptrace.v1.MatchCountsR\x0fenclosedMatchesB\f\n" +
+	"\x10enclosed_matches\x18\xac\x02 \x01(\v2\x18.hoptrace.v1.MatchCountsR\x0fenclosedMatches\x12$\n" +
+	"\rsibling_count\x18\xe0\x03 \x01(\x04R\fsiblingCountB\f\n" +
 	"\n" +
 	"_open_timeB\r\n" +
 	"\v_close_timeB\x18\n" +

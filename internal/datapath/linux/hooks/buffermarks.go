@@ -21,7 +21,12 @@ const (
 	tcpSequenceOffset = 4
 )
 
-// canCarryBufferMarks reports whether packets that are sent with the outer TTL lifetime cannot arrive with that of a rule.
+// CanCarryBufferMarks reports whether packets that are sent with the outer TTL lifetime cannot arrive with that of a rule.
+func CanCarryBufferMarks(lifetime uint8) bool {
+	return (lifetime > maxRouterCount && lifetime < boundaryLifetime-maxRouterCount) || lifetime == math.MaxUint8
+}
+
+// canCarryBufferMarks is CanCarryBufferMarks in a program.
 func canCarryBufferMarks(lifetime bpf.Memory) bpf.Condition {
 	return bpf.Any(isInRange(lifetime, maxRouterCount+1, boundaryLifetime-maxRouterCount-1), lifetime.Is(math.MaxUint8))
 }
