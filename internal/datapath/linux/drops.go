@@ -180,7 +180,8 @@ func (d *datapath) findCause(ctx context.Context, v *visit, held *heldDrop) *age
 		return d.findOVNCause(v, held)
 	case held.exceededMTU != 0:
 		drop.Reason, drop.MTU = pb.DropReason_mtu_exceeded, held.exceededMTU
-	case held.HasNoCarrier != 0 && v.queuedCount > 0:
+	case held.HasNoCarrier != 0 && (v.queuedCount > 0 || slices.Contains(hooks.QueueReasonNames, name)):
+		// An interface without a role, such as a bridge, has no event Queued.
 		drop.Reason = pb.DropReason_port_down
 	case name == unspecifiedReason && v.queuedCount == 0 && d.isBridgedToItsArrival(v, held):
 		drop.Reason, drop.Detail = pb.DropReason_forwarding_database, "the destination's entry has the port on which the frames arrived"
