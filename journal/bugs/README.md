@@ -142,6 +142,7 @@ These share a test with a known issue. Most were fixed in part.
 - [down-bridge-port-delivered-elsewhere](down-bridge-port-delivered-elsewhere.md): A bridge port that was down gave `delivered_elsewhere`
 - [down-port-called-forwarding-database](down-port-called-forwarding-database.md): The only guest's down port was called a stale forwarding entry
 - [down-port-makes-marks-dump-fdb](down-port-makes-marks-dump-fdb.md): Each mark reads a bridge's whole forwarding database
+- [down-routed-bridge-called-full-queue](down-routed-bridge-called-full-queue.md): A stopped guest behind a routed bridge was called a full queue
 - [down-switch-ends-healthy-trace](down-switch-ends-healthy-trace.md): A switch without its management network ended a healthy trace
 - [down-underlay-blames-link](down-underlay-blames-link.md): An underlay interface that was set down named the link
 - [drained-host-restart-voids-trace](drained-host-restart-voids-trace.md): Restarting a host after the VM had left it voided a healthy trace
