@@ -26,7 +26,9 @@ const (
 	MinMTU = 1280
 	// RequestIdentification and RequestChecksum are the IP identification and the ICMP checksum of each IPv4 request. Every ICMP error
 	// quotes both, so a datapath can tell those about the requests from those about a guest's behind source NAT.
-	RequestIdentification, RequestChecksum = 0x7E5B, 0xC3A9
+	RequestIdentification = 0x7E5B
+	// RequestChecksum is arranged by setRequestChecksum.
+	RequestChecksum = 0xC3A9
 	// A size does not fit if rejectionCount attempts lose the request of that size and none of the control requests after it.
 	// A path that loses half of all round trips then passes for too small less than once in 500,000 tests.
 	rejectionCount = 12
