@@ -114,3 +114,13 @@ func TestPortThatIsNotReadIsNoDelivery(t *testing.T) {
 		s.checkInAnyOrder(t, "inconclusive records_incomplete c unproven=1")
 	}
 }
+
+func TestUnreadPortOfAnotherNICIsNotTheCause(t *testing.T) {
+	s := newScript()
+	s.owners["db/eth0"] = pb.AddressOwner_owned_by_other_nic
+	s.armAll()
+	s.c.arrive(s.mark(s.a, s.b))
+	s.c.logAt(s.c.computeTime(0), 0, &pb.Event{Kind: pb.EventKind_leave, Link: pb.Link_vm_port, Peer: "db/eth0", IsUnread: true})
+	s.finish(s.a, s.b, s.c)
+	s.checkInAnyOrder(t, "inconclusive delivered_elsewhere c unproven=1")
+}

@@ -6,8 +6,8 @@
 
 **Cause.** A TAP interface accepts 1,000 packets into its ring, and the agent logged each as delivered.
 
-**Fix.** The agent reads the interface's `tx_packets`, which rises when a packet is read. If it has not risen for 1 s after a marked packet, later leaves have `is_unread`. They are unproven, and the verdict says that the guest had stopped reading. The marks of that first second still count as delivered, so a flow with only one or two marks does not show the pause.
+**Fix.** The agent reads the interface's `tx_packets`, which rises when a packet is read. If it has not risen for 1 s after a marked packet, later leaves have `is_unread`. They are unproven, and the verdict says that the guest had stopped reading. A [later fix](short-sample-misses-paused-vm.md) covers most of that first second.
 
 **Test.** `TestPortIsUnreadOnlyWhileItsCountStandsStill`, `TestPortThatIsNotReadIsNoDelivery` and `leads/paused-vm-gets-no-loss`.
 
-**Cost.** Up to four netlink requests a second for each port that gets marked packets, and one for each mark while it is unread.
+**Cost.** Up to ten netlink requests a second for each TAP interface that gets marked packets.

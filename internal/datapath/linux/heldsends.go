@@ -3,6 +3,7 @@ package linux
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/curiocloud/hoptrace/agent"
@@ -12,7 +13,7 @@ import (
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
-// heldSend is a send whose record waits for a check of its path or of its port's name, or for an earlier one of its trace.
+// heldSend is a send whose record waits for a check of its path or of its port, or for an earlier one of its trace.
 // If the MTU has fallen, the mark may have caused the packet's loss, and its record would blame the link.
 type heldSend struct {
 	logged      agent.Visit
@@ -30,7 +31,7 @@ type heldSend struct {
 	vxlanVisit *visit
 }
 
-// confirmSend also gives a send to a port the port's present name, and one by VXLAN its IsFlooded.
+// confirmSend also gives a send to a port the port's present name and its IsUnread, and one by VXLAN its IsFlooded.
 func (d *datapath) confirmSend(send *heldSend) pathmtu.SendState {
 	switch {
 	case send.portIndex != 0:
@@ -38,6 +39,9 @@ func (d *datapath) confirmSend(send *heldSend) pathmtu.SendState {
 			return pathmtu.SendPending
 		}
 		send.peer = d.getPortName(send.portIndex, send.peer)
+		state, isUnread := d.portReadings.checkSend(send.portIndex, send.packet.Time, d.clock.Now())
+		send.packet.IsUnread = isUnread
+		return state
 	case send.copiedVisit != nil && !send.copiedVisit.isRecorded:
 		return pathmtu.SendPending
 	case send.copiedVisit != nil && !send.copiedVisit.areCopiesRecorded:
@@ -65,8 +69,9 @@ func (d *datapath) addSend(v *visit, event *hooks.Event, packet *agent.Packet, p
 	// Without OVN, only the operator's flows know why Open vSwitch chose a peer.
 	send.packet.MayBeFlooded = !d.config.usesOVN && d.view.Load().hasOVSTunnel
 	if send.packet.IsFlooded = v.isFlooded; event.Link == 0 {
-		send.portIndex = event.InterfaceIndex
-		send.packet.IsUnread = link == pb.Link_vm_port && d.isUnread(event.InterfaceIndex, packet.Time)
+		if send.portIndex = event.InterfaceIndex; link == pb.Link_vm_port {
+			d.portReadings.noteSend(event.InterfaceIndex, packet.Time, d.clock.Now, countTAPReads)
+		}
 	} else if d.config.usesOVN {
 		if v.noteOVNCopy(d.view.Load(), event); v.hasOVNCopies {
 			send.copiedVisit = v
@@ -74,7 +79,8 @@ func (d *datapath) addSend(v *visit, event *hooks.Event, packet *agent.Packet, p
 	} else if link == pb.Link_vxlan {
 		send.vxlanVisit = v
 	}
-	followsHeldSend := len(d.heldSends[v.tag]) > 0 && (event.Link != 0 || d.config.usesOVN)
+	followsHeldSend := len(d.heldSends[v.tag]) > 0 && (event.Link != 0 || d.config.usesOVN ||
+		slices.ContainsFunc(d.heldSends[v.tag], func(held heldSend) bool { return held.portIndex == send.portIndex }))
 	if v.logged.IsLogged() && (followsHeldSend || d.confirmSend(&send) != pathmtu.SendConfirmed) {
 		d.heldSends[v.tag] = append(d.heldSends[v.tag], send)
 	} else {

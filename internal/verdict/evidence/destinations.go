@@ -96,7 +96,8 @@ func (s *summarizer) checkUnlistedPort(records []record, held *record, expected 
 	switch {
 	case event.GetIsUnread():
 		// The packet waits at the port, which may be its destination's.
-		held.isAtOtherPort, held.mayBeDestination = true, slices.Contains(expected.ports, event.GetPeer()) || !expected.endsAtNIC
+		held.isAtOtherPort = true
+		held.mayBeDestination = slices.Contains(expected.ports, event.GetPeer()) || !expected.endsAtNIC && !s.isForOtherNIC(records, held)
 	case address.IsMulticast() || address == netip.AddrFrom4([4]byte{255, 255, 255, 255}):
 		// Any copy is a delivery.
 		held.isAtOtherPort, held.mayBeDestination = false, false
@@ -113,6 +114,13 @@ func (s *summarizer) checkUnlistedPort(records []record, held *record, expected 
 		held.isAtOtherPort, held.mayBeDestination = !isAtDestination, !isAtDestination && isLeave
 		held.mayReenter = held.mayBeDestination && isExternal && (owner == pb.AddressOwner_owned_as_public_address || expected.publicAddresses[address])
 	}
+}
+
+// isForOtherNIC reports whether the inventory has the destination of held, one of records, at another NIC than that of its port.
+func (s *summarizer) isForOtherNIC(records []record, held *record) bool {
+	question := s.newOwnerQuestion(records, held)
+	owner, _ := s.log.Owners.findOwner(question, false)
+	return owner == pb.AddressOwner_owned_by_other_nic && strings.Contains(question.port, "/")
 }
 
 // sharesPublicAddress reports whether the NIC of port lists address too, as the backends of a load balancer do.
