@@ -31,8 +31,7 @@ func (c *traceCheck) isAttributable(hop *hopTruth, epoch *epochTruth, sequence i
 		if arrival.hop != hop || arrival.HopIndex != record.HopIndex || arrival.Action != ledger.Arrived || !arrival.IsCompact {
 			return false
 		}
-		// Among equal packets, an arrival beside surplus ones may be of an unmarked packet.
-		if p.mark != nil && len(c.listEqualPackets(packetID)) > 0 && c.hasSurplusCheck() && c.mayHaveSurplusArrivals(arrival.Peer, p.mark.Reply) {
+		if c.isAmongSurplusArrivals(packetID, arrival) {
 			return true
 		}
 		isArrive := record.Kind == uint8(arrival.Action.GetRecordKind())
@@ -83,11 +82,36 @@ func (c *traceCheck) isCompactMarkUnread(e *event) bool {
 	return e.Action == ledger.Sent && e.IsCompact && c.hasTracerFault(e.Peer, c.readableTime, faults.OmitCompactMarks, faults.OmitCapabilities)
 }
 
-// hasSurplusCheck reports whether the evidence has left out arrivals because they outnumber their leaves.
-func (c *traceCheck) hasSurplusCheck() bool {
-	return slices.ContainsFunc(c.trace.Final.GetEvidence().GetTrails(), func(trail *pb.Trail) bool {
-		return slices.ContainsFunc(trail.GetSteps(), func(step *pb.Step) bool { return step.GetMarkCheck() == pb.MarkCheck_arrival_surplus })
+// isAmongSurplusArrivals reports whether the evidence has left out the arrivals of the packets that equal packetID on the link of
+// arrival, and they did outnumber their sends. Any of them may then be of an unmarked packet.
+func (c *traceCheck) isAmongSurplusArrivals(packetID int, arrival *event) bool {
+	equalIDs, evidence := c.listEqualPackets(packetID), c.trace.Final.GetEvidence()
+	hasCheck := slices.ContainsFunc(evidence.GetTrails(), func(trail *pb.Trail) bool {
+		return slices.ContainsFunc(equalIDs, packetset.Set(trail.GetPacketIds()).Contains) && slices.ContainsFunc(trail.GetSteps(), func(step *pb.Step) bool {
+			return step.GetMarkCheck() == pb.MarkCheck_arrival_surplus && int(step.GetEpochIndex()) < len(evidence.GetEpochs()) &&
+				evidence.Epochs[step.GetEpochIndex()].GetSwitchId() == arrival.Peer
+		})
 	})
+	if len(equalIDs) < 2 || !hasCheck {
+		return false
+	}
+	surplusCount := 0
+	for _, equalID := range arrival.hop.ForeignEquals {
+		if slices.Contains(equalIDs, int(equalID)) {
+			surplusCount++
+		}
+	}
+	for _, equalID := range equalIDs {
+		for _, e := range c.packets[equalID].events {
+			switch {
+			case e.IsCompact && e.Action == ledger.Arrived && e.hop == arrival.hop && e.Peer == arrival.Peer:
+				surplusCount++
+			case e.IsCompact && e.Action == ledger.Sent && arrival.receives(&e):
+				surplusCount--
+			}
+		}
+	}
+	return surplusCount > 0
 }
 
 // mayHaveSurplusArrivals reports whether a link of senderID duplicated packets or gave them false compact marks.

@@ -229,7 +229,9 @@ func (b *Builder) RecordTracer(event *TracerEvent) {
 func applyRuleEvent(rules *[]ledger.Rule, event *TracerEvent) {
 	eventTime := ledger.Time(event.Time)
 	if event.Kind == RuleRequested {
-		*rules = append(*rules, ledger.Rule{ID: event.RuleID, IsLogRule: event.RuleKind == agent.LogRule, IsCountRule: event.RuleKind == agent.CountRule, RequestTime: eventTime})
+		*rules = append(*rules, ledger.Rule{
+			ID: event.RuleID, IsLogRule: event.RuleKind == agent.LogRule, IsCountRule: event.RuleKind == agent.CountRule, IsPortRule: event.IsPortRule, RequestTime: eventTime,
+		})
 		return
 	}
 	index := slices.IndexFunc(*rules, func(rule ledger.Rule) bool { return rule.ID == event.RuleID && rule.EndTime == 0 })

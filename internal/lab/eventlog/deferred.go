@@ -136,7 +136,7 @@ func (d *deferredHop) joinRecords(hop *ledger.Hop, standingRules []ledger.Rule) 
 		var arrivalTimes map[int]ledger.Time
 		copied.Records, arrivalTimes = d.identifyRecords(epoch)
 		copied.RecordTimes = matchEvents(hop, logRules, &copied, arrivalTimes, eventEpochs)
-		joined.Epochs = append(joined.Epochs, &copied)
+		joined.Epochs, joined.ForeignEquals = append(joined.Epochs, &copied), append(joined.ForeignEquals, d.listForeignEquals(epoch, copied.Records)...)
 	}
 	for index, event := range hop.Events {
 		detail := hop.Details[event.DetailIndex]
@@ -146,6 +146,19 @@ func (d *deferredHop) joinRecords(hop *ledger.Hop, standingRules []ledger.Rule) 
 		joined.AddEvent(event.Time, event.PacketID, detail)
 	}
 	return &joined
+}
+
+// listForeignEquals returns the part of ledger.Hop.ForeignEquals for epoch. identified is its result of identifyRecords.
+func (d *deferredHop) listForeignEquals(epoch *ledger.Epoch, identified ledger.Records) (packetIDs []mark.PacketID) {
+	for sequence, record := range epoch.Records {
+		if identified[sequence].Kind != ledger.ForeignKind || pb.EventKind(record.Kind) != pb.EventKind_arrive {
+			continue
+		}
+		if arrivals := d.arrivals[d.visitRecords[recordPosition{epoch.Epoch, uint32(sequence)}].fingerprint]; len(arrivals) > 0 {
+			packetIDs = append(packetIDs, arrivals[0].packetID)
+		}
+	}
+	return packetIDs
 }
 
 // identifyRecords returns the records of epoch without visit numbers, and for each that had one the time of its arrival, by sequence number.

@@ -39,7 +39,7 @@ const (
 	// AgentStopped ends it: every rule, record and connection of the switch is lost. A killed process records none.
 	AgentStopped
 
-	// RuleRequested and the next three set Tag (0 for the standing rule), RuleID and RuleKind.
+	// RuleRequested and the next three set Tag (0 for the standing rule), RuleID, RuleKind and IsPortRule.
 	RuleRequested
 	RuleLive
 	RuleRefused
@@ -81,6 +81,8 @@ type TracerEvent struct {
 	DriverID  uint64
 	RuleID    uint64
 	RuleKind  agent.RuleKind
+	// IsPortRule is agent.Rule.IsPort.
+	IsPortRule bool
 	// Of Batch, a file keeps the sequence number, packet ID, fingerprint, event kind and hop index of each record, the
 	// sequence numbers of the gaps, and the watermark's record count.
 	Batch *pb.RecordBatch

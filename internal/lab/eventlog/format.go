@@ -21,7 +21,7 @@ import (
 //
 // A count is the index of a vswitch.FlowPoint, a period, and one byte that the writer increments in place.
 const (
-	fileMagic           = "HTEVNT\x00\x04"
+	fileMagic           = "HTEVNT\x00\x05"
 	committedSizeOffset = 8
 	headerSize          = 16
 	fileExtension       = ".events"
@@ -135,6 +135,13 @@ func (c *codec) codeTracer(event *TracerEvent) {
 	case RuleRequested, RuleLive, RuleRefused, RuleRemoved:
 		codeNumber(c, &event.RuleID)
 		codeNumber(c, &event.RuleKind)
+		var portFlag uint8
+		if event.IsPortRule {
+			portFlag = 1
+		}
+		if codeNumber(c, &portFlag); c.isDecoding {
+			event.IsPortRule = portFlag != 0
+		}
 	case SubscribeReceived:
 		codeNumber(c, &event.DriverID)
 	case SamplerRequested:

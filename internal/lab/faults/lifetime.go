@@ -67,7 +67,7 @@ func (l *lifetime) SendProbe(probe agent.Probe) {
 // recordRule omits a FingerprintRule, which has no tag and would pass for the standing log rule.
 func (l *lifetime) recordRule(kind eventlog.TracerEventKind, rule agent.Rule) {
 	if rule.Kind != agent.FingerprintRule {
-		l.injector.record(eventlog.TracerEvent{Kind: kind, Tag: getRuleTag(rule), RuleID: rule.ID, RuleKind: rule.Kind})
+		l.injector.record(eventlog.TracerEvent{Kind: kind, Tag: getRuleTag(rule), RuleID: rule.ID, RuleKind: rule.Kind, IsPortRule: rule.IsPort})
 	}
 }
 

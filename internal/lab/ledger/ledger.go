@@ -109,6 +109,8 @@ type Rule struct {
 	// A rule with neither IsLogRule nor IsCountRule is a sample rule.
 	IsLogRule   bool `json:"is_log_rule,omitempty"`
 	IsCountRule bool `json:"is_count_rule,omitempty"`
+	// IsPortRule is set for the count rule of a delivery counter.
+	IsPortRule  bool `json:"is_port_rule,omitempty"`
 	RequestTime Time `json:"request_time"`
 	// LiveTime is 0 if the rule never became live.
 	LiveTime Time `json:"live_time,omitempty"`
@@ -127,6 +129,8 @@ type Hop struct {
 	Epochs   []*Epoch `json:"epochs,omitempty"`
 	// EqualPackets has each packet that left with the compact mark and the fingerprint of an earlier one, after that one.
 	EqualPackets [][2]mark.PacketID `json:"equal_packets,omitempty"`
+	// ForeignEquals has, for each record of a compact arrival that was of no marked packet, a marked packet that arrived with its fingerprint.
+	ForeignEquals []mark.PacketID `json:"foreign_equals,omitempty"`
 	// Collectors names every collector that subscribed to the trace here.
 	Collectors []string `json:"collectors,omitempty"`
 	// Drivers has each state machine of those collectors. A collector has one at a time.
