@@ -9,16 +9,16 @@ import (
 
 	"github.com/curiocloud/hoptrace/agent"
 	"github.com/curiocloud/hoptrace/internal/testutil/slowtest"
+	"github.com/curiocloud/hoptrace/internal/verdict/proof"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // newGatewayNetwork returns a network in which short connections enter at s1 to s4 with packetRates, from startTimes on, and leave at s5.
+// Unless flowEnd stops it, the network's own flow enters at s0, which has no origin, and its deliveries match the wildcard.
 func newGatewayNetwork(t *testing.T, seed uint64, packetRates [4]float64, startTimes [4]time.Duration) *network {
 	n, generator := newNetwork(t, true), rand.New(rand.NewPCG(seed, 0))
 	selector := testTuple.Selector()
 	selector.SourcePort, n.plan.Origins, n.plan.MarksPerSecond = 0, nil, 30
-	// The network's own flow enters at s0, which has no origin. Its deliveries would match the wildcard.
-	n.flowEnd = 1
 	n.switches[5].armingDelay = 10 * time.Millisecond
 	for index, rate := range packetRates {
 		gateway := n.switches[index+1]
@@ -46,9 +46,11 @@ func TestHealthyFlowAtSeveralGatewaysGivesNoLoss(t *testing.T) {
 		packetRates  [4]float64
 		traceReplies bool
 		isSpread     bool
+		// hasLargeSurplus is set if the other flow has over a tenth of the deliveries, whose counts then prove nothing.
+		hasLargeSurplus bool
 	}{
-		"equal and sparse":          {packetRates: [4]float64{10, 10, 10, 10}},
-		"equal and sparse, replies": {packetRates: [4]float64{10, 10, 10, 10}, traceReplies: true},
+		"equal and sparse":          {packetRates: [4]float64{10, 10, 10, 10}, hasLargeSurplus: true},
+		"equal and sparse, replies": {packetRates: [4]float64{10, 10, 10, 10}, traceReplies: true, hasLargeSurplus: true},
 		"equal and busy":            {packetRates: [4]float64{100, 100, 100, 100}},
 		"equal and busy, replies":   {packetRates: [4]float64{100, 100, 100, 100}, traceReplies: true},
 		"one busy":                  {packetRates: [4]float64{1000, 50, 50, 5}},
@@ -56,16 +58,26 @@ func TestHealthyFlowAtSeveralGatewaysGivesNoLoss(t *testing.T) {
 		"one busy, spread":          {packetRates: [4]float64{1000, 50, 50, 5}, isSpread: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(20) {
+			for index := range uint64(40) {
+				seed, hasOtherFlow := index/2, index%2 == 1
 				n := newGatewayNetwork(t, seed, test.packetRates, [4]time.Duration{})
+				if !hasOtherFlow {
+					n.flowEnd = 1
+				}
 				if n.plan.TraceReplies = test.traceReplies; test.isSpread {
 					n.plan.MarksPerSecond, n.plan.Window = 10, durationpb.New(30*time.Second)
 				}
 				n.run()
+				if hasOtherFlow && test.hasLargeSurplus {
+					if cause := n.verdict.GetDirections()[0].GetCause(); cause.GetReason() != pb.InconclusiveReason_sample_incomplete || cause.GetDetail() != proof.SharedDeliveriesDetail {
+						t.Errorf("seed %d: %s with the cause {%v} beside the other flow, expected sample_incomplete with SharedDeliveriesDetail", seed, n.verdict.GetOutcome(), cause)
+					}
+					continue
+				}
 				if n.verdict.GetOutcome() != pb.Outcome_no_loss || n.markCount < 240 || (test.isSpread && n.verdictTime < 25*time.Second) {
 					directions := n.verdict.GetDirections()
-					t.Errorf("seed %d: %s after %s with %d marks and the causes {%v} {%v}, expected no_loss with at least 240",
-						seed, n.verdict.GetOutcome(), n.verdictTime, n.markCount, directions[0].GetCause(), directions[len(directions)-1].GetCause())
+					t.Errorf("seed %d, hasOtherFlow = %t: %s after %s with %d marks and the causes {%v} {%v}, expected no_loss with at least 240",
+						seed, hasOtherFlow, n.verdict.GetOutcome(), n.verdictTime, n.markCount, directions[0].GetCause(), directions[len(directions)-1].GetCause())
 				}
 			}
 		})
