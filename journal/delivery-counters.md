@@ -35,5 +35,6 @@ The forwarding rate was not measured. A packet that leaves for a port costs a fu
 - A loss under the stated limit, or of up to 9 packets, passes.
 - A sample that ends within 2 s of its first delivery, before a counter is read, still rests on its marks.
 - An offload ignores the filter, so its flow counters are taken to cover the packets that pass it.
-- Other flows can match a counter. A surplus shows that, unless a loss of the same size cancels it.
+- Other flows can match a counter, so [the hop and link counters are checked too](bugs/nat-neighbor-hides-lost-bursts.md). A loss still passes if other flows deliver as many packets,
+  and it lies in a hop without hop counters, precedes the counters, or is part of a far larger loss of those flows.
 - A burst that passes before the counter starts is unverified, so a healthy flow of a few bursts can be inconclusive: 4 of 700 schedules of the situation `burst_loss` had such a trace.

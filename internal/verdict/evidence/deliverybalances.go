@@ -15,7 +15,7 @@ import (
 // connections. This file compares all packets that the samplers matched with all that the last hops delivered.
 
 const (
-	// Delivery counters include other flows if they exceed the samplers' count by one in maxSurplusDivisor.
+	// Delivery counters that should match no other flow do so if they exceed the samplers' count by one in maxSurplusDivisor.
 	maxSurplusDivisor = 10
 	// The rate of a sampler stands for at most maxExtrapolationFactor times as long as it was open.
 	maxExtrapolationFactor = 2
@@ -102,11 +102,12 @@ func (s *summarizer) findFirstMarkTime() int64 {
 func (s *summarizer) addDeliveryBalance(direction pb.Direction, entry *entryCounts) {
 	balance := &pb.DeliveryBalance{Direction: direction, EnteredCount: uint64(entry.packetCount)}
 	var delivered deliveryCount
-	coveredCount := entry.markedConnectionCount
+	coveredCount, isShared := entry.markedConnectionCount, false
 	for _, port := range s.listCountedPorts(direction, entry) {
 		if !s.addDeliveries(&delivered, &port, entry) {
 			balance.UncountedSwitchId = cmp.Or(balance.GetUncountedSwitchId(), s.log.epochs[port.epochIndex].facts.GetSwitchId())
 		}
+		isShared = isShared || s.isCounterShared(port.marks[0].record, port.marks[0].packetID)
 		if slices.ContainsFunc(port.readings, (*pb.CounterReading).GetIsFiltered) {
 			// Flow counters include the packets that fail the filter.
 			coveredCount = entry.markCount
@@ -116,14 +117,12 @@ func (s *summarizer) addDeliveryBalance(direction pb.Direction, entry *entryCoun
 	if unmarkedCount < fact.MinCountedLoss {
 		return
 	}
-	// The estimated parts vary as the counts of random arrivals do, and a short burst may lie at either end.
-	tolerance := minDeviationCount * max(minDeviationCount, math.Sqrt(delivered.estimatedCount+entry.estimatedCount+entry.unmatchedCount))
+	tolerance := computeTolerance(delivered.estimatedCount + entry.estimatedCount + entry.unmatchedCount)
 	deficit := entry.packetCount + entry.unmatchedCount - delivered.packetCount
-	if -deficit > entry.packetCount/maxSurplusDivisor+tolerance {
-		// Packets of other flows, as behind a source NAT, take the places of lost ones. Hop counters do not mix them.
-		gaps := &s.wildcardGaps[direction]
-		if balance.HasOtherFlows = gaps.uncountedSwitchID != "" || isLargeShare(gaps.sharedLossCount, int64(entry.packetCount)); balance.GetHasOtherFlows() {
-			deficit = unmarkedCount
+	hasSurplus := -deficit > entry.packetCount/maxSurplusDivisor+tolerance || (isShared && -deficit > entry.packetCount/largeShareDivisor+tolerance)
+	if isShared || hasSurplus {
+		if maskedCount := s.countMaskedPackets(direction, entry, unmarkedCount, hasSurplus); maskedCount > max(0, deficit+tolerance) {
+			balance.HasOtherFlows, deficit = true, maskedCount
 		}
 	}
 	if deficit > tolerance || balance.GetHasOtherFlows() {

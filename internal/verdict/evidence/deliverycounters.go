@@ -39,6 +39,7 @@ type deliveryKey struct {
 type markedDelivery struct {
 	*record
 	entryTime int64
+	packetID  int
 }
 
 // countedPort is one delivery counter, and the marks that it covers in the order of their entry. It has no readings if the
@@ -72,7 +73,7 @@ func (s *summarizer) listCountedPorts(direction pb.Direction, entry *entryCounts
 		if portIndex < 0 {
 			portIndex, ports = len(ports), append(ports, countedPort{deliveryKey: key, readings: s.log.counters.deliveryReadings[key]})
 		}
-		ports[portIndex].marks = append(ports[portIndex].marks, markedDelivery{held, entryTime})
+		ports[portIndex].marks = append(ports[portIndex].marks, markedDelivery{held, entryTime, packetID})
 	}
 	for _, port := range ports {
 		slices.SortStableFunc(port.marks, func(left, right markedDelivery) int { return cmp.Compare(left.entryTime, right.entryTime) })
