@@ -52,6 +52,8 @@ type traceClaims struct {
 	copyEndTime                      time.Duration
 	// endedConnections have had no request after their keys. It has at most minEndedConnectionCount.
 	endedConnections []*connection
+	// shortSince is when the last of them was added.
+	shortSince time.Duration
 	// replayEnd is the sequence number after the latest replayed record.
 	replayEnd uint32
 	// checkTime is the time until which the trace's gaps cover heldVisits.lostOutcomeTime.
@@ -305,6 +307,11 @@ func (c *traceClaims) hasShortConnections() bool {
 	return c.hasManyConnections && len(c.endedConnections) == minEndedConnectionCount
 }
 
+// awaitedKeysAt reports whether the trace has many connections and copies its visits, and had not found them short at deliveryTime.
+func (c *traceClaims) awaitedKeysAt(deliveryTime time.Duration) bool {
+	return c.hasManyConnections && !c.requiresKeys && (!c.hasShortConnections() || deliveryTime < c.shortSince)
+}
+
 // checkConnectionEnd notes whether c, whose key has just come, has already ended. c may be nil.
 func (a *Agent) checkConnectionEnd(t *trace, c *connection) {
 	if c == nil || len(t.claims.endedConnections) == minEndedConnectionCount || c.replyPorts.Load() == 0 {
@@ -313,7 +320,7 @@ func (a *Agent) checkConnectionEnd(t *trace, c *connection) {
 	keyTime := a.now()
 	noteEnd := func() {
 		if ended := t.claims.endedConnections; time.Duration(c.requestTime.Load()) <= keyTime && len(ended) < minEndedConnectionCount && !slices.Contains(ended, c) {
-			t.claims.endedConnections = append(t.claims.endedConnections, c)
+			t.claims.endedConnections, t.claims.shortSince = append(t.claims.endedConnections, c), a.now()
 		}
 	}
 	if c.isClosing.Load() {

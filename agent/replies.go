@@ -145,7 +145,8 @@ func (a *Agent) followHeldDelivery(t *trace, portName string, record *heldRecord
 	if s := port.sampler; isReplay && s != nil && c != nil && c.replyPorts.Load()&getPortBit(s.port) != 0 {
 		s.follower.hasMissedReplies = true
 		// Replies that passed before the sample began are no part of it, like those before the sampler opened.
-		request.precedesSample = s.markedCount == 0 || request.time < s.follower.firstMarkTime
+		// Nor are those of many connections that passed while the trace still waited for the key of each delivery.
+		request.precedesSample = s.markedCount == 0 || request.time < s.follower.firstMarkTime || t.claims.awaitedKeysAt(request.time)
 	}
 	a.watchConnection(port, request)
 }

@@ -164,3 +164,20 @@ func TestShortConnectionsBehindANATHaveTheirRepliesSampledOverCompactLinks(t *te
 		}
 	}
 }
+
+// A connection that is used again gets a marked reply before the gateway has found the connections short.
+func TestRepliesThatPrecedeTheFirstKeysWithholdNoLossOnlyIfLost(t *testing.T) {
+	const (
+		seedCount = 8
+		script    = "flow reply pattern=poisson packets_per_second=100 source_port_count=500 to_outside\n stage switch_ids=a link=vxlan\n stage switch_ids=b has_source_nat link=vxlan\n" +
+			" stage switch_ids=c\ntrace tag=1 submit_time=6s packet_cap=300 marks_per_second=30 window=30s deadline=2m trace_replies\n"
+	)
+	if count := countNoLoss(t, script, seedCount); count != seedCount {
+		t.Errorf("%d of %d healthy flows give no_loss, expected all", count, seedCount)
+	}
+	for _, fault := range []string{"switch_id=c next_hop=b probability=0.1", "switch_id=b on_link next_hop=a probability=0.1", "switch_id=b on_link next_hop=a start=7s end=7.6s", "switch_id=c next_hop=b start=7s end=7.6s"} {
+		if count := countNoLoss(t, script+"network-fault kind=drop id=loss "+fault+"\n", seedCount); count != 0 {
+			t.Errorf("%d of %d traces give no_loss for replies lost with %s, expected none", count, seedCount, fault)
+		}
+	}
+}
