@@ -285,6 +285,7 @@ These share a test with a known issue. Most were fixed in part.
 - [k31-short-history-panic](k31-short-history-panic.md): A controller panicked if it stalled during its start
 - [k34-rule-installed-after-trace](k34-rule-installed-after-trace.md): A rule was installed long after its trace had finished
 - [k7-no-loss-across-router-outage](k7-no-loss-across-router-outage.md): `no_loss` for a period in which a router was dead
+- [keys-void-healthy-short-connections](keys-void-healthy-short-connections.md): Healthy short connections behind a NAT on plain VXLAN were inconclusive
 - [killed-compression-leaves-audit-files](killed-compression-leaves-audit-files.md): A kill during the audit log's compression left a temporary file for ever
 - [lab-misses-starved-agent](lab-misses-starved-agent.md): The lab called a true stall of a real agent untrue
 - [lab-slow-read-counts-as-lost](lab-slow-read-counts-as-lost.md): The lab counted a slow read as a changed verdict
@@ -353,6 +354,7 @@ These share a test with a known issue. Most were fixed in part.
 - [multicast-flood-called-mark-lost](multicast-flood-called-mark-lost.md): A flood to a VXLAN multicast group was called a removed mark
 - [narrower-trace-hides-lossy-connection](narrower-trace-hides-lossy-connection.md): A trace of one connection hid its loss from a wider trace
 - [nat-exhaustion-called-firewall](nat-exhaustion-called-firewall.md): A NAT without a free port was called a firewall
+- [nat-neighbor-hides-lost-bursts](nat-neighbor-hides-lost-bursts.md): Another VM behind the same NAT hid lost bursts
 - [neighbors-packets-blame-tracing-for-dead-path](neighbors-packets-blame-tracing-for-dead-path.md): A neighbor's packets made a dead path look like harm by tracing
 - [new-authority-drops-enrolment](new-authority-drops-enrolment.md): Replacing the authority cut off every enrolled switch
 - [new-authority-locks-out-of-etcd](new-authority-locks-out-of-etcd.md): The steps that replace the authority omitted an external etcd
