@@ -84,7 +84,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [late-advances](late-advances.md) | A late advance postpones no fetch, excuses no dead switch, and moves the deadline at most three times | The longest wait of a full `zone-loss` fell from 299 to 84 s |
 | [slow-collectors](slow-collectors.md) | A lagging collector measures its share of a core | With 2% of one, the longest wait fell from 55 to 4.2 s |
 | [mark-budget](mark-budget.md) | Traces reserve their rates along their paths, and batch traces pause without room | A gateway stays within its budget, with the same verdicts |
-| [overloaded-switches](overloaded-switches.md) | A switch that falls behind gives the collectors a divisor for the rates | A hot gateway on VXLAN loses no packet, and 59% of its traces are conclusive |
+| [overloaded-switches](overloaded-switches.md) | A switch that falls behind gives the collectors a divisor for the rates | A hot gateway on VXLAN loses no packet, and 60% of its traces are conclusive |
 | [request-window](request-window.md) | A window of bytes bounds the unanswered requests to an agent | A busy agent recovers from a pause |
 | [collector-cost](collector-cost.md) | Fewer messages, one event loop, and admission of whole traces | Cost follows the number of messages, not their size |
 | [collector-variants](collector-variants.md) | Reused memory, resumed TLS sessions and a smaller heap goal | 7 to 10% less CPU time, part of it spent on a quarter less memory. About 7 ms a trace remain, against a goal of 2.5 |

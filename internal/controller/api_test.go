@@ -227,6 +227,7 @@ func TestGetVMReportsTheTenantOfEachNIC(t *testing.T) {
 	} {
 		response, err := server.inventory.GetVM(t.Context(), connect.NewRequest(&pb.GetVMRequest{Vm: vm}))
 		requireNoError(t, err)
+		expected.NetworkGatewayIds = []string{"gateway-1", "gateway-2"}
 		if expected.Nics = response.Msg.GetNics(); len(expected.Nics) != 2 || !proto.Equal(response.Msg, expected) {
 			t.Errorf("%s: response = %v, expected %v with 2 NICs", vm, response.Msg, expected)
 		}
