@@ -44,8 +44,8 @@ func (c *traceCheck) mayHaveMissedDeliveries(detail string, reply bool) bool {
 	return true
 }
 
-// countEarlyBurst returns the packets that entered from the first mark until the delivery counters were live, beyond the median of
-// the sample's periods. The rate of a counter accounts for the others.
+// countEarlyBurst returns the packets that entered from the first mark until the delivery counters were live, beyond the lower quartile of
+// the sample's periods, which is the steady part of a flow with frequent bursts too. The rate of a counter accounts for that part.
 func (c *traceCheck) countEarlyBurst(reply bool) (burstCount int) {
 	firstTime, lastTime, deliveryTimes := never, ledger.Time(0), map[*hopTruth]ledger.Time{}
 	for _, p := range c.packets {
@@ -71,9 +71,9 @@ func (c *traceCheck) countEarlyBurst(reply bool) (burstCount int) {
 	for start := firstStart; start <= max(lastTime, liveTime); start = start.Add(vswitch.CountPeriod) {
 		counts = append(counts, flows.Sum(history.Span{Start: start, End: start.Add(vswitch.CountPeriod)}, ledger.Entered, "", ""))
 	}
-	median := slices.Sorted(slices.Values(counts))[(len(counts)-1)/2]
+	steadyCount := slices.Sorted(slices.Values(counts))[(len(counts)-1)/4]
 	for _, count := range counts[:liveTime.Sub(firstStart)/vswitch.CountPeriod+1] {
-		burstCount += max(0, count-median)
+		burstCount += max(0, count-steadyCount)
 	}
 	return burstCount
 }
