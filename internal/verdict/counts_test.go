@@ -68,6 +68,23 @@ func (s *script) endWindow() (closeTime time.Duration, sampler *pb.SamplerStatus
 	return closeTime, sampler
 }
 
+// discardBeforeSlowWatermark lets 400 packets go missing in c, which takes a second for its watermark. laterCount packets follow the last mark.
+func (s *script) discardBeforeSlowWatermark(discardedCount, laterCount uint64) {
+	s.deliver(20)
+	s.count(400, s.a, s.b)
+	s.c.flowCounts[pb.EventKind_arrive] += 400
+	s.deliver(20)
+	s.count(laterCount, s.a, s.b, s.c)
+	s.finish(s.a, s.b)
+	watermark := s.c.issueWatermark(s.c.computeTime(s.packetCount) + 10*second)
+	watermark.ReadTime += int64(second)
+	for _, reading := range watermark.GetFlowReadings() {
+		if discardedCount > 0 {
+			reading.Discards = []*pb.DiscardCount{{Drop: &pb.Drop{Reason: pb.DropReason_queue_full}, PacketCount: discardedCount}}
+		}
+	}
+}
+
 var countTests = []struct {
 	name, expected string
 	unmarkedCount  uint64
@@ -90,6 +107,9 @@ var countTests = []struct {
 		s.deliver(20)
 		s.finish(s.a, s.b, s.c)
 	}},
+	{"discards at a hop whose watermark is slow", "dropped at_hop:c:queue_full=0 delivered=40", 500, func(s *script) { s.discardBeforeSlowWatermark(400, 0) }},
+	{"discards that may all follow the sample", "inconclusive sample_incomplete  delivered=40", 500, func(s *script) { s.discardBeforeSlowWatermark(400, 400) }},
+	{"no discards at a hop whose watermark is slow", "inconclusive sample_incomplete  delivered=40", 500, func(s *script) { s.discardBeforeSlowWatermark(0, 0) }},
 	{"under 0.05% of the flow", "inconclusive unsampled_loss b delivered=40", 500, func(s *script) {
 		s.deliver(20)
 		s.count(9, s.a)

@@ -15,4 +15,4 @@
 **Still open.** Linux 7.3 frees the segments that `tbf` drops as `NOT_SPECIFIED`, which voids the counter too; 6.12 and 6.18 give a reason. Counting that reason as a drop by the qdisc was rejected: a driver may free each sent packet with it, and a watermark would then no longer wait for queued packets.
 No kernel 7.3 was at hand to try more. `connectors/offloaded-loss-has-no-location` shows it there.
 
-No test requires the location for fragmentation offload. With that assertion, `connectors/fragmentation-offload-loss-cleared` passed 4 of 4 runs, two at a time, and gave `sample_incomplete` in 12 of 12, five or seven at a time on three busy cores. The commit of the fix does the same. The reason still names the host and the number of packets, but takes them for recent ones. The cause is unknown.
+No test requires the location for fragmentation offload. With that assertion, `connectors/fragmentation-offload-loss-cleared` passed 4 of 4 runs, two at a time, and gave `sample_incomplete` in 12 of 12, five or seven at a time on three busy cores. The commit of the fix does the same. The reason still names the host and the number of packets, but takes them for recent ones. The probable cause is a [slow watermark](slow-watermark-voids-counted-discards.md).

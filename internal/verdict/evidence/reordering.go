@@ -147,10 +147,10 @@ func (s *summarizer) countLost(run *anchoredRun, scope pb.CountScope) int64 {
 	if run.deficit <= 0 || !s.isDelayKnown(run.passages[0]) || !s.isDelayKnown(run.getLastAnchor()) {
 		return 0
 	}
-	if scope != pb.CountScope_link_scope && s.mayHoldPackets(run, scope, s.measureLongestDelay(run)+maxOrderedDelay) {
-		return 0
-	}
 	lostCount := s.measureLastingDeficit(run) - 2*run.noise - s.countOvertaken(run)
+	if scope != pb.CountScope_link_scope && s.mayHoldPackets(run, scope, s.measureLongestDelay(run)+maxOrderedDelay) {
+		lostCount = min(lostCount, s.countDiscarded(run, scope))
+	}
 	if lostCount < 0 || (run.anchorCount < minAnchorCount && lostCount < minDeviationCount*minDeviationCount) {
 		return 0
 	}
@@ -178,6 +178,20 @@ func (s *summarizer) measureLastingDeficit(run *anchoredRun) int64 {
 		}
 	}
 	return deficit
+}
+
+// countDiscarded returns how many packets up to the last anchor of run its hop has counted as discarded. The hop does not hold those.
+func (s *summarizer) countDiscarded(run *anchoredRun, scope pb.CountScope) (discardedCount int64) {
+	last := run.getLastAnchor()
+	arrivals, leaves := s.log.counters.get(last.from.counterNumber).readings, s.log.counters.get(last.to.counterNumber).readings
+	if scope != pb.CountScope_hop_scope || len(arrivals) == 0 || len(leaves) == 0 || arrivals[len(arrivals)-1].time < leaves[len(leaves)-1].time {
+		return 0
+	}
+	for _, loss := range s.collectDiscards([]anchoredRun{*run}) {
+		discardedCount += int64(loss.GetPacketCount())
+	}
+	// Each packet that arrived after the anchor may be among them.
+	return max(0, discardedCount-max(0, subtractCounts(arrivals[len(arrivals)-1].count, last.from.flowCount)))
 }
 
 // mayHoldPackets reports whether the hop of run, or any of its path, has no watermark since its last anchor, or took
