@@ -82,6 +82,7 @@ These share a test with a known issue. Most were fixed in part.
 - [bucket-server-loses-its-port](bucket-server-loses-its-port.md): The S3 server of a test once did not start
 - [bursty-connection-gives-no-loss](bursty-connection-gives-no-loss.md): `no_loss` while a bursty connection lost every packet
 - [busy-gateway-undersampled](busy-gateway-undersampled.md): `no_loss` although the busiest gateway denied 4.5% of its packets
+- [busy-rtnl-stalls-receiver](busy-rtnl-stalls-receiver.md): A healthy host was called stalled while the kernel's RTNL lock was held
 - [calico-default-deny-called-explicit-rule](calico-default-deny-called-explicit-rule.md): Calico's default deny was named as an explicit rule
 - [cancellation-accuses-reachable-switch](cancellation-accuses-reachable-switch.md): A cancellation accused a switch that another driver reached
 - [cancellation-during-owner-lookup](cancellation-during-owner-lookup.md): A cancelled trace blamed the inventory for a packet that had just been delivered
@@ -328,6 +329,7 @@ These share a test with a known issue. Most were fixed in part.
 - [lost-quorum-reported-as-missing-collector](lost-quorum-reported-as-missing-collector.md): A time without a quorum was reported as one without a collector
 - [lost-reply-bursts-give-no-loss](lost-reply-bursts-give-no-loss.md): `no_loss` for replies while those to a burst were denied
 - [lost-send-event-delays-watermark](lost-send-event-delays-watermark.md): A lost event held a Linux agent's watermark for 30 s
+- [lost-trace-called-unaffected](lost-trace-called-unaffected.md): The command line called a lost trace unaffected
 - [lost-tunnel-address-blames-tracing](lost-tunnel-address-blames-tracing.md): A host that had lost its tunnel address blamed tracing
 - [lost-tunnel-fragment-points-at-receiver](lost-tunnel-fragment-points-at-receiver.md): Lost fragments of tunnel packets pointed at the healthy receiver
 - [macvtap-port-no-traffic](macvtap-port-no-traffic.md): A live flow on macvtap was `no_traffic`
@@ -458,6 +460,7 @@ These share a test with a known issue. Most were fixed in part.
 - [paste-indented-lines-join-port](paste-indented-lines-join-port.md): A number at the start of the next line joined the port
 - [paste-ping-sizes-read-as-ports](paste-ping-sizes-read-as-ports.md): The sizes in ping's first line were read as ports
 - [paste-read-as-another-flow](paste-read-as-another-flow.md): A paste was silently read as another flow
+- [paused-bystander-called-cause](paused-bystander-called-cause.md): A prefix trace pointed at an unrelated paused VM
 - [paused-collector-reports-false-outage](paused-collector-reports-false-outage.md): A collector's short pause was given as the reason for a later stall
 - [paused-northbound-voids-denial](paused-northbound-voids-denial.md): A paused northbound database voided a denial
 - [paused-source-hangs-disk-repair](paused-source-hangs-disk-repair.md): The repair of a disk waited without end for a paused source
@@ -563,6 +566,7 @@ These share a test with a known issue. Most were fixed in part.
 - [rollback-of-all-disks-reuses-ids](rollback-of-all-disks-reuses-ids.md): After a rollback of all disks, a new trace got the ID of a lost one
 - [rollback-reuses-trace-ids](rollback-reuses-trace-ids.md): After a rollback of the store, a new trace got the ID of a lost one
 - [rolling-move-to-bucket](rolling-move-to-bucket.md): Controllers without the bucket took its segments for lost
+- [routed-source-behind-gateway-inconclusive](routed-source-behind-gateway-inconclusive.md): An inbound trace was inconclusive if the provider routes between the tenant's networks
 - [routed-source-gives-no-traffic](routed-source-gives-no-traffic.md): A routed flow gave `no_traffic` if the receiving VM was given
 - [rule-on-mark-bits-drops-traced-packets](rule-on-mark-bits-drops-traced-packets.md): A firewall rule on the agent's bits of `skb->mark` dropped marked packets
 - [sctp-trace-panics-host-kernel](sctp-trace-panics-host-kernel.md): A trace panicked the host's kernel
@@ -570,6 +574,7 @@ These share a test with a known issue. Most were fixed in part.
 - [second-driver-discards-proven-loss](second-driver-discards-proven-loss.md): A second driver stored a verdict without the loss that the owner had proven
 - [second-restart-crash-loop](second-restart-crash-loop.md): Two ordinary restarts left a controller that exited at every start
 - [second-restore-drops-recovered](second-restore-drops-recovered.md): A second restore dropped what the first had recovered
+- [second-router-called-off-path](second-router-called-off-path.md): The router of the destination's network was called off the path
 - [second-rule-incident-never-sent](second-rule-incident-never-sent.md): The second incident of rules with one ID was never sent
 - [second-source-nic-not-followed](second-source-nic-not-followed.md): The second of two source NICs with one address was not followed
 - [server-first-denial-gives-no-loss](server-first-denial-gives-no-loss.md): "No replies were seen", although the server had sent before the first request
@@ -579,6 +584,7 @@ These share a test with a known issue. Most were fixed in part.
 - [shared-nat-pair-limited-to-64-claims](shared-nat-pair-limited-to-64-claims.md): Only 64 VMs behind one NAT address could be traced to one server
 - [shared-source-address-truncated](shared-source-address-truncated.md): An inbound trace watched only 8 of the NICs with its source address
 - [short-flow-dead-link-beside-standby](short-flow-dead-link-beside-standby.md): A dead link was not named for a short flow beside a standby
+- [short-sample-misses-paused-vm](short-sample-misses-paused-vm.md): A paused VM got `no_loss` if the sample took under 1 s
 - [shortened-retention-late](shortened-retention-late.md): After the retention was shortened, old traces outlived it
 - [silent-standby-invents-loss-at-next-hop](silent-standby-invents-loss-at-next-hop.md): A wildcard's counts missed packets at a healthy router behind a silent standby
 - [slightly-lossy-link-not-named](slightly-lossy-link-not-named.md): A link that loses 2% of a flow with 50 connections is often not named
@@ -590,6 +596,7 @@ These share a test with a known issue. Most were fixed in part.
 - [slow-store-test-counts-prefetch](slow-store-test-counts-prefetch.md): `TestSlowStoreGetsOneCopyOfEachWrite` failed now and then
 - [slow-store-test-lowers-limit](slow-store-test-lowers-limit.md): `TestSubmissionsAreRefusedWhileTheStoreIsSlow` failed on busy cores
 - [slow-trace-suspends-other-traces](slow-trace-suspends-other-traces.md): A slow trace suspended the other traces of its flow
+- [slow-watermark-voids-counted-discards](slow-watermark-voids-counted-discards.md): A busy host's counted discards had no location
 - [small-cap-lossy-link-not-named](small-cap-lossy-link-not-named.md): With a cap of 40, a link that loses a third of the packets is not named
 - [small-client-faults](small-client-faults.md): Four faults of `verify`, `batch`, incidents and the page
 - [space-alarm-hides-collectors](space-alarm-hides-collectors.md): Under etcd's quota alarm, the status said that no collector runs
@@ -599,6 +606,7 @@ These share a test with a known issue. Most were fixed in part.
 - [splitter-down-drops-buffers](splitter-down-drops-buffers.md): A stopped interface of the splitter dropped tenants' buffers
 - [stacked-port-queue-loss-cleared](stacked-port-queue-loss-cleared.md): A queue below a VLAN port dropped packets that counted as delivered
 - [stale-address-probe-blames-bystander](stale-address-probe-blames-bystander.md): Probes named the host of a VM that no longer has the source address
+- [stale-dnat-gives-no-loss](stale-dnat-gives-no-loss.md): A stale DNAT rule gave `no_loss`
 - [stale-forwarding-entry-blames-other-host](stale-forwarding-entry-blames-other-host.md): A stale forwarding entry sent the operator to a healthy host
 - [stale-port-hides-migrated-vm](stale-port-hides-migrated-vm.md): A denied flow got `no_loss` after its VM had left a stale port behind
 - [stale-port-hides-unwatched-migration](stale-port-hides-unwatched-migration.md): A `no_loss` covered the unwatched seconds of a migration
@@ -659,6 +667,7 @@ These share a test with a known issue. Most were fixed in part.
 - [untrue-no-traffic](untrue-no-traffic.md): `no_traffic` for a live flow whose first hop was stalled
 - [untrue-reasons-from-late-packets](untrue-reasons-from-late-packets.md): `unsampled_loss` and `mark_lost` for packets that were only late
 - [update-nic-lost-update](update-nic-lost-update.md): Concurrent `inventory update nic` commands undid each other
+- [update-nic-replaces-central-gateway](update-nic-replaces-central-gateway.md): A migration replaced a NIC's central gateway
 - [upgrade-drops-stored-wording](upgrade-drops-stored-wording.md): Verdicts changed when a controller of 0.3.0 archived them
 - [upgrade-hides-decomposed-notes](upgrade-hides-decomposed-notes.md): Filters missed traces that 0.2.0 had indexed
 - [upgrade-invents-collector-outage](upgrade-invents-collector-outage.md): An upgrade gives a running trace an outage that never happened
