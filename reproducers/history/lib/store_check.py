@@ -52,62 +52,62 @@ def check_submissions(history):
     for trace in history.traces.values():
         ids_by_note[trace["note"]].add(trace["id"])
     for note, trace_ids in ids_by_note.items():
-        check("A5 one trace for a submission", len(trace_ids) == 1 and note != "conflict", note, trace_ids)
+        check("one trace for a submission", len(trace_ids) == 1 and note != "conflict", note, trace_ids)
     for event in history.events["create"]:
         allowed = ("already_exists",) if event["note"] == "conflict" else ("ok", "resource_exhausted")
-        check("A6 codes of creations", event["code"] in allowed + INDETERMINATE_CODES, event)
+        check("codes of creations", event["code"] in allowed + INDETERMINATE_CODES, event)
         if event["trace"]:
-            check("D1 an acknowledged trace stays", ids_by_note[event["note"]] == {event["trace"]["id"]}, event)
+            check("an acknowledged trace stays", ids_by_note[event["note"]] == {event["trace"]["id"]}, event)
         if event["code"] == "resource_exhausted" and (not event["key"] or event["earlier"] == "some_unanswered"):
-            check("A5 Q3 no trace after a final refusal", not ids_by_note[event["note"]], event)
+            check("no trace after a final refusal", not ids_by_note[event["note"]], event)
         if event["key"] and event["note"] != "conflict":
             events_by_key[event["key"]].append(event)
     for events in events_by_key.values():
         accepted = [event for event in events if event["trace"]]
-        check("A5 at most one answer without is_repeated", sum(not event["is_repeated"] for event in accepted) <= 1, accepted)
+        check("at most one answer without is_repeated", sum(not event["is_repeated"] for event in accepted) <= 1, accepted)
         for event in events:
             if event["code"] == "resource_exhausted" and event["earlier"] != "none_accepted":
-                check("A5 a known key is not refused", not any(other["end"] < event["start"] for other in accepted), event)
+                check("a known key is not refused", not any(other["end"] < event["start"] for other in accepted), event)
 
 
 def check_traces(history):
     for final in history.events["final"]:
-        check("A1 all controllers list the same traces", final["code"] == "ok" and {trace["id"]: trace.get("verdict") for trace in final["traces"]}
+        check("all controllers list the same traces", final["code"] == "ok" and {trace["id"]: trace.get("verdict") for trace in final["traces"]}
               == {trace_id: trace.get("verdict") for trace_id, trace in history.traces.items()}, final["server"], final["code"], final.get("message"))
         times = [parse_time(trace["submit_time"]) for trace in final["traces"]]
-        check("A10 newest first within a second", max((later - earlier for earlier, later in zip(times, times[1:])), default=0) < 1.3, final["server"])
+        check("newest first within a second", max((later - earlier for earlier, later in zip(times, times[1:])), default=0) < 1.3, final["server"])
     for trace_id, seen in history.observations.items():
         final = history.traces.get(trace_id, {})
-        check("B3 V1 W3 immutability", all(trace["request"] == final.get("request") and trace.get("verdict", final.get("verdict")) == final.get("verdict") for _, _, trace in seen), trace_id)
+        check("immutability", all(trace["request"] == final.get("request") and trace.get("verdict", final.get("verdict")) == final.get("verdict") for _, _, trace in seen), trace_id)
         for start, _, trace in seen:
-            check("A1 linearizable verdicts", "verdict" in trace or start <= history.decided_times[trace_id], trace_id)
-            check("V25 attachment does not go back", not any(end < start and other.get("is_finished") and not trace.get("is_finished") for _, end, other in seen), trace_id)
+            check("linearizable verdicts", "verdict" in trace or start <= history.decided_times[trace_id], trace_id)
+            check("attachment does not go back", not any(end < start and other.get("is_finished") and not trace.get("is_finished") for _, end, other in seen), trace_id)
     for event in history.events["read"] + history.events["watch"] + history.events["other"] + history.events["incidents"]:
-        check("A1 A6 codes of reads", event["code"] in ("ok",) + INDETERMINATE_CODES, event)
+        check("codes of reads", event["code"] in ("ok",) + INDETERMINATE_CODES, event)
     for event in history.events["watch"]:
-        check("A9 WatchTrace ends with the verdict", event["code"] != "ok" or "verdict" in event["trace"], event)
+        check("WatchTrace ends with the verdict", event["code"] != "ok" or "verdict" in event["trace"], event)
     cancelled_ids = {event["id"] for event in history.events["read"] if event["method"] == "CancelTrace"}
     for trace in history.traces.values():
-        check("B1 W3 a verdict with wording", "verdict" in trace and trace["has_wording"], trace)
+        check("a verdict with wording", "verdict" in trace and trace["has_wording"], trace)
         if "verdict" not in trace:
             continue
         start, end = parse_time(trace["submit_time"]), parse_time(trace["verdict_time"])
         due_time = start + float(trace["deadline"][:-1])
         faults = [fault for fault in history.events["fault"] if fault["start"] <= end and start <= fault["end"] + 6]
-        check("V24 by the deadline", end <= max([due_time + 2] + [max(due_time, fault["end"]) + 15 for fault in faults]), trace, history.describe_faults(start, end))
-        check("V15 cancelled only on request", trace["reason"] != "cancelled" or trace["id"] in cancelled_ids, trace)
+        check("by the deadline", end <= max([due_time + 2] + [max(due_time, fault["end"]) + 15 for fault in faults]), trace, history.describe_faults(start, end))
+        check("cancelled only on request", trace["reason"] != "cancelled" or trace["id"] in cancelled_ids, trace)
         flow_name = trace["note"].split()[-1]
         expected = "inconclusive" if flow_name == "idle" else ["no_loss", "no_loss", "dropped", "denied", "dropped"][int(flow_name[5:]) % 5]
-        check("B5 the outcome is true", trace["outcome"] in (expected, "inconclusive"), trace)
-        check("V13 the reason has a cause", trace["reason"] in (None, "cancelled") or trace["reason"] == "no_traffic" and flow_name == "idle"
+        check("the outcome is true", trace["outcome"] in (expected, "inconclusive"), trace)
+        check("the reason has a cause", trace["reason"] in (None, "cancelled") or trace["reason"] == "no_traffic" and flow_name == "idle"
               or "competing" in trace["summary"] or trace["reason"] in ("tracer_unavailable", "sample_incomplete") and faults, trace, history.describe_faults(start, end))
     for listing in history.events["listing"]:
         filters, listed = listing["filters"], {trace["id"]: trace for trace in listing["traces"]}
         required_ids = {trace_id for trace_id, trace in history.traces.items() if history.known_times.get(trace_id, math.inf) < listing["start"] and filters.get("vm", trace["vm"]) == trace["vm"]
                         and ("outcome" not in filters or trace["outcome"] == filters["outcome"] and history.decided_times[trace_id] < listing["start"])
                         and not (filters.get("running_only") and parse_time(trace["verdict_time"]) < listing["end"])}
-        check("A10 lists skip and repeat nothing", required_ids <= set(listed) and len(listed) == len(listing["traces"]) and not listing["omitted"], filters, required_ids - set(listed))
-        check("A1 linearizable lists", all(trace["has_verdict"] or listing["start"] <= history.decided_times.get(trace_id, math.inf) for trace_id, trace in listed.items()), filters)
+        check("lists skip and repeat nothing", required_ids <= set(listed) and len(listed) == len(listing["traces"]) and not listing["omitted"], filters, required_ids - set(listed))
+        check("linearizable lists", all(trace["has_verdict"] or listing["start"] <= history.decided_times.get(trace_id, math.inf) for trace_id, trace in listed.items()), filters)
     lower_times, upper_times = collections.defaultdict(list), collections.defaultdict(list)
     for trace in history.traces.values():
         for site in trace["sites"]:
@@ -116,7 +116,7 @@ def check_traces(history):
     for event in history.events["incidents"]:
         for site in lower_times if event["code"] == "ok" else []:
             bounds = bisect.bisect(lower_times[site], event["start"]), bisect.bisect(upper_times[site], event["end"])
-            check("Q6 incidents count the verdicts", bounds[0] <= event["counts"].get(site, 0) <= bounds[1], event, site, bounds)
+            check("incidents count the verdicts", bounds[0] <= event["counts"].get(site, 0) <= bounds[1], event, site, bounds)
 
 
 def check_feeds(history):
@@ -124,29 +124,29 @@ def check_feeds(history):
         events = [event for event in history.events["stream"] if event["name"] == name]
         expected_ids = {trace_id for trace_id, trace in history.traces.items() if events[0]["filters"].get("tenant", trace["tenant"]) == trace["tenant"]}
         received_ids = {trace["id"] for event in events for trace in event["traces"]}
-        check("A8 a stream skips nothing", received_ids == expected_ids, name, len(expected_ids - received_ids), len(received_ids - expected_ids))
+        check("a stream skips nothing", received_ids == expected_ids, name, len(expected_ids - received_ids), len(received_ids - expected_ids))
         for event in events:
-            check("A8 codes and omissions of streams", event["code"] in (None,) + INDETERMINATE_CODES and not event["omitted"] and all("verdict" in trace for trace in event["traces"]), event)
-            check("A8 a message every 2 s", event["end"] - event["start"] < 2.2 or history.describe_faults(event["start"], event["end"]),
+            check("codes and omissions of streams", event["code"] in (None,) + INDETERMINATE_CODES and not event["omitted"] and all("verdict" in trace for trace in event["traces"]), event)
+            check("a message every 2 s", event["end"] - event["start"] < 2.2 or history.describe_faults(event["start"], event["end"]),
                   name, event["server"], event["start"] - history.origin, event["end"] - event["start"])
     for path, outcome in (("/all", None), ("/flaky", "denied")):
         events = [event for event in history.events["webhook"] if event["path"] == path]
         received_ids = {event["trace"]["id"] for event in events if event["trace"] and event["status"] == 200}
         expected_ids = {trace_id for trace_id, trace in history.traces.items() if outcome in (None, trace["outcome"])}
-        check("K1 K4 a webhook gets every verdict", received_ids == expected_ids, path, len(expected_ids - received_ids), len(received_ids - expected_ids))
-        check("K1 signatures and IDs", all(event["is_signed"] and event["type"] != "verdicts_omitted" and (not event["trace"] or event["id"].endswith(event["trace"]["id"])) for event in events), path)
+        check("a webhook gets every verdict", received_ids == expected_ids, path, len(expected_ids - received_ids), len(received_ids - expected_ids))
+        check("signatures and IDs", all(event["is_signed"] and event["type"] != "verdicts_omitted" and (not event["trace"] or event["id"].endswith(event["trace"]["id"])) for event in events), path)
         ids_by_key = collections.defaultdict(set)
         for event in events:
             if event["incident"]:
                 ids_by_key[event["incident"].get("key")].add(event["id"])
-        check("K1 K5 an incident is sent under one ID", len(ids_by_key) >= 3 and all(len(ids) == 1 for ids in ids_by_key.values()), path, ids_by_key)
+        check("an incident is sent under one ID", len(ids_by_key) >= 3 and all(len(ids) == 1 for ids in ids_by_key.values()), path, ids_by_key)
 
 
 def check_inventory(history):
     writes_by_vm = collections.defaultdict(dict)
     for write in history.events["register_write"]:
         writes_by_vm[write["vm"]][write["value"]] = write
-        check("A6 codes of updates", write["code"] in ("ok", "aborted", "resource_exhausted") + INDETERMINATE_CODES, write)
+        check("codes of updates", write["code"] in ("ok", "aborted", "resource_exhausted") + INDETERMINATE_CODES, write)
     for vm, writes in writes_by_vm.items():
         reads = [read for read in history.events["register_read"] if read["vm"] == vm and read["code"] not in INDETERMINATE_CODES]
         writes[0] = {"value": 0, "expected": None, "start": 0, "end": 0, "code": "ok"}
@@ -154,24 +154,24 @@ def check_inventory(history):
         applied_times = {value: write["end"] for value, write in writes.items() if write["code"] == "ok"}
         current_times = {value: write["start"] for value, write in writes.items()}
         for read in reads:
-            check("I2 updates are atomic", len(set(read["values"])) == 1, read)
+            check("updates are atomic", len(set(read["values"])) == 1, read)
             for value in read["values"][:1]:
-                check("I4 a refused update is never read", writes[value]["code"] not in ("aborted", "resource_exhausted"), read, writes[value])
+                check("a refused update is never read", writes[value]["code"] not in ("aborted", "resource_exhausted"), read, writes[value])
                 applied_times[value], current_times[value] = min(applied_times.get(value, math.inf), read["end"]), max(current_times[value], read["start"])
         ordered = sorted(applied_times, key=applied_times.get)
         for index, value in enumerate(ordered):
             for later in ordered[index + 1:index + 50]:
-                check("A1 I2 linearizable inventory", not (applied_times[value] < current_times[later] and applied_times[later] < current_times[value]), writes[value], writes[later])
+                check("linearizable inventory", not (applied_times[value] < current_times[later] and applied_times[later] < current_times[value]), writes[value], writes[later])
         successors = collections.defaultdict(list)
         for value in ordered:
             successors[writes[value]["expected"]].append(writes[value])
         for write in writes.values():
             if write["expected"] is not None:
-                check("I4 one update for an expected value", len(successors[write["expected"]]) <= 1, successors[write["expected"]])
-                check("I4 an abort has a cause", write["code"] != "aborted" or any(other["start"] < write["end"] for other in successors[write["expected"]]), write)
+                check("one update for an expected value", len(successors[write["expected"]]) <= 1, successors[write["expected"]])
+                check("an abort has a cause", write["code"] != "aborted" or any(other["start"] < write["end"] for other in successors[write["expected"]]), write)
     setup = history.events["setup"][0]
     for export in history.events["export"]:
-        check("I2 I3 an export is one version", export["live_count"] == 2 * setup["register_count"] and export["imported_value_count"] <= 1 and export["imported_count"] in (0, setup["imported_count"]), export)
+        check("an export is one version", export["live_count"] == 2 * setup["register_count"] and export["imported_value_count"] <= 1 and export["imported_count"] in (0, setup["imported_count"]), export)
 
 
 def print_gaps(history, label, times, min_gap):
