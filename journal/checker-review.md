@@ -369,3 +369,16 @@ It passed 8 of 8 runs on three shared cores, in 76 to 114 s. Three of them ran a
 - The lab does not check that a hop with rare loss was armed during the loss, and its `checkLostFlows` has only an upper bound. The audit checks both.
 - `guest_fates` omits retransmitted packets. The audit accepts `no_loss` under 1% or 3 lost packets, and a delay of unmarked packets under 1 s.
 - The 110 commits from 03a1d681 to 6a626d5a have no entry here.
+
+## After the ninth review
+
+Two independent, model-run readers checked the changes of 0.4.1.
+
+| change | finding | state |
+|---|---|---|
+| An allowance for a burst before a delivery counter starts | Wider than its reason | Narrowed, with four rejected histories |
+| Its baseline, from the median to the lower quartile of a flow's periods, after `burst_loss` seed 506 failed | A relaxation without a test that tells the two apart. It concerns only the reason of an `inconclusive` | Open |
+| `isAmongSurplusArrivals` excuses records that cannot be attributed | Wider than its reason | Narrowed, with four rejected histories |
+| Two sparse cases of `gateways_test.go` expect `sample_incomplete` instead of `no_loss` | A regression of the product | A known issue |
+| `TestInteractiveTraceIsAdvancedAndSentBeforeAFlood`, and the test of an overtaken import | Weaker | Restored |
+| `untraceable-switch-not-reported` no longer covers offloads; no test has a queue shorter than one TCP buffer | Slightly weaker | Open |

@@ -52,3 +52,8 @@ Lengthening the window by the time that the divisor has cost would complete the 
 A trace through such a switch takes longer, up to its window, and may end with fewer marks than its cap. Marking resumes its rate between 2 s and about 100 s after the backlog.
 A switch whose CPU is overloaded without tracing, and which hundreds of traces cross, gives many of them `mark_unverified`, for lack of fingerprints.
 The flow counters of unmarked packets are not stopped, so a switch with almost no spare time can still lose packets to tracing. A collector of 0.4.0 ignores the divisor.
+
+## Left open
+
+Beside other heavy work, the reproducer lost 3,526 packets in one of two runs of CI, and 686 in one of six further runs, against over 12,000 with 0.4.0. In the second the divisor had reached 16, so slower marks alone do not explain it.
+The cause may be the flow counters, or a limiter that the other work disturbed. The reproducer is an expected failure by chance, and still fails if the marks are not slowed.

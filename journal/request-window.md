@@ -17,6 +17,11 @@ A link is congested from when its oldest unanswered message is a second old and 
 and a distant one keeps its rate. One request a second passes a full window, because its answer settles everything before it. On a congested link each trace has one queued request, which a repeat replaces, and any answer counts against the silence of the traces that wait.
 A link that is not congested sends exactly what it did before.
 
+## Repeats behind a queue
+
+With the window alone, the reproducer failed in 3 of 7 runs on a busy machine. A repeat that had waited in the queue went out although its original had been answered meanwhile. A trace then cost 203 bytes instead of 100, which is the agent's whole capacity, so the congestion kept itself up.
+A trace now repeats nothing while its link is congested and has had an answer in the last 2 s.
+
 ## Not solved
 
 The attachment period does not grow while a link is congested. With the default of 10 minutes, an agent would have to be that far behind.

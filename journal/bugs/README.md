@@ -117,6 +117,7 @@ These share a test with a known issue. Most were fixed in part.
 - [csv-padded-comment-refused](csv-padded-comment-refused.md): A CSV comment was refused once a spreadsheet had saved it
 - [cut-collector-lists-healthy-switches](cut-collector-lists-healthy-switches.md): Healthy switches were listed as unreachable for 2 s
 - [damaged-archiver-stalls-archive](damaged-archiver-stalls-archive.md): One damaged log entry stopped the whole cluster's archive
+- [damaged-controller-hangs-at-exit](damaged-controller-hangs-at-exit.md): A controller that had found its database damaged did not exit
 - [damaged-manifest-deletes-segment](damaged-manifest-deletes-segment.md): One flipped bit in a manifest deleted every copy of a segment
 - [damaged-marks-end-discovery](damaged-marks-end-discovery.md): Damaged marks of another trace ended discovery
 - [damaged-request-frees-its-key](damaged-request-frees-its-key.md): The idempotency key of a trace with a lost request was taken as new

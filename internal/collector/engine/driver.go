@@ -75,7 +75,7 @@ func startDriver(e *Engine, trace *assignedTrace) *driver {
 	d := &driver{engine: e, trace: trace, tag: mark.Tag(trace.plan.GetTag()), isBatch: trace.plan.GetIsBatch(), startTime: e.config.Now(), grants: grants}
 	d.tracer = tracer.New(e.config.Now(), tracer.Config{
 		Plan: trace.plan, State: trace.state, Version: trace.version, DriverID: e.config.NewID() | 1, SubmitTime: trace.submitTime,
-		IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, GetAllowance: e.getAllowance, GetOutage: d.getOutage,
+		IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, GetAllowance: e.getAllowance, IsQueueing: e.isQueueing, GetOutage: d.getOutage,
 		ListReachingCollectors: e.ListReachingCollectors, RecordLimit: e.config.RecordLimit, ServedPeriods: trace.servedPeriods,
 		ListFailoverGroup: e.listFailoverGroup, GetMarkRateDivisor: e.getMarkRateDivisor,
 		CanReturnIDs: func(grant *pb.Grant, count uint32) bool { return grants.canReturnIDs(trace, grant, count) },

@@ -161,6 +161,12 @@ func (l *link) updateCongestion(now time.Duration) {
 	}
 }
 
+// isQueueing reports whether the link to switchID is congested, and has just had an answer.
+func (e *Engine) isQueueing(switchID string) bool {
+	l := e.links[switchID]
+	return l != nil && l.queue.isCongested() && e.config.Now()-l.answerTime < windowPeriod
+}
+
 // getMessageLimit returns the size in bytes from which the next message takes no further request, and whether that may be sent now.
 func (l *link) getMessageLimit(now time.Duration) (maxBytes int, maySend bool) {
 	switch {

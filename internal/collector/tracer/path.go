@@ -103,6 +103,9 @@ func (t *Tracer) updateSession(s *session) {
 		// Requests must still be repeated within the attachment period.
 		s.allowance = min(t.config.GetAllowance(s.switchID), max(0, t.computeAttachmentEnd()-t.now)/4)
 	}
+	if t.config.IsQueueing != nil && t.config.IsQueueing(s.switchID) {
+		s.repeatTime = t.now + timing.answerTimeout
+	}
 	if s.unansweredSince != unset && s.failure == "" && t.config.GetBacklogTime != nil {
 		// A backlog on the connection or in the collector does not make the switch unreachable.
 		s.backlogTime = max(s.backlogTime, t.config.GetBacklogTime(s.switchID))

@@ -105,7 +105,7 @@ func (t *traceContext) computeRetryTime(s *session) time.Duration {
 	if s.failure != "" {
 		delay = timing.reconnectDelay
 	}
-	return s.subscribeTime + s.allowance + computeBackoff(delay, s.retryCount, timing.maxRetryDelay)
+	return max(s.repeatTime, s.subscribeTime+s.allowance+computeBackoff(delay, s.retryCount, timing.maxRetryDelay))
 }
 
 // computeSubscribeTime returns when the next Subscribe to s is due.
@@ -116,7 +116,7 @@ func (t *Tracer) computeSubscribeTime(s *session) time.Duration {
 	case s.sent != t.getDesiredSubscription(s) || t.hasOrigin(func(o *origin) bool { return o.session == s && t.samplers.hasUnsentSettings(o) }):
 		return t.now
 	case s.unansweredSince != unset:
-		return min(max(s.requests.statusTime, s.subscribeTime+s.allowance), t.computeRetryTime(s))
+		return min(max(s.requests.statusTime, s.subscribeTime+s.allowance, s.repeatTime), t.computeRetryTime(s))
 	case s.isOnPath && !s.status.GetArmsAhead() && s.epoch != nil && s.statusCount < maxClockProbeCount && s.epoch.MeasureClockUncertainty() > timing.maxClockUncertainty:
 		return min(s.requests.statusTime, s.statusTime+timing.statusPollInterval)
 	case s.status.GetState() != pb.ArmState_armed || s.hasPendingCounter() || s.epoch.HasOpenClaims() ||
@@ -150,7 +150,7 @@ func (t *Tracer) buildFetch(s *session) *pb.Fetch {
 	}
 	dueTime := s.requests.fetchTime
 	if f.unansweredCount > 0 {
-		dueTime = max(dueTime, t.limitBacklogWait(f.time, f.time+s.allowance))
+		dueTime = max(dueTime, s.repeatTime, t.limitBacklogWait(f.time, f.time+s.allowance))
 	}
 	if t.wakeAt(dueTime); dueTime > t.now || s.failure != "" || s.status == nil {
 		return nil

@@ -54,7 +54,9 @@ type session struct {
 	backlogTime time.Duration
 	// allowance extends the timeouts of an unanswered request.
 	allowance time.Duration
-	failure   string
+	// No request is repeated before repeatTime, because the earlier one is waiting for a busy switch, and is not lost.
+	repeatTime time.Duration
+	failure    string
 	// localFailureTime is since when connections have failed with a LocalError.
 	localFailureTime time.Duration
 	// agentEndTime is since when connections have failed without a timeout: the host answers, and its agent does not run.

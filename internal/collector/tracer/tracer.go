@@ -39,6 +39,8 @@ type Config struct {
 	GetBacklogTime func(switchID string) time.Duration
 	// GetAllowance, if set, returns how much longer than usual switchID may take to answer, because answers are late.
 	GetAllowance func(switchID string) time.Duration
+	// IsQueueing, if set, reports whether switchID is answering older requests, while later ones wait for it at the caller.
+	IsQueueing func(switchID string) bool
 	// GetMarkRateDivisor, if set, returns the current HopStatus.mark_rate_divisor of switchID, or 1.
 	GetMarkRateDivisor func(switchID string) uint32
 	// GetOutage, if set, returns for how long all attempts to reach switchID have failed, and whether it counts as down.

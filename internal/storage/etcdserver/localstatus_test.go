@@ -1,6 +1,7 @@
 package etcdserver
 
 import (
+	"errors"
 	"testing"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -19,5 +20,16 @@ func TestTheStatusOfARemovedMemberIsAnError(t *testing.T) {
 	defer cluster.SetID(id, cluster.ID())
 	if _, err := client.Status(t.Context(), ""); err == nil {
 		t.Error("the status has no error, expected one")
+	}
+}
+
+func TestEachStatusOfAStoppedMemberIsAnError(t *testing.T) {
+	_, members := startTestCluster(t, 1)
+	client := members[0].server.NewClient()
+	members[0].stop()
+	for range 2 {
+		if _, err := client.Status(t.Context(), ""); !errors.Is(err, errNotRunning) {
+			t.Fatalf("the status has the error %v, expected %v", err, errNotRunning)
+		}
 	}
 }

@@ -107,8 +107,9 @@ func (s *Server) GetAdvertisedClientAddress() string { return s.config.getAdvert
 
 // NewClient returns a client that calls this member without a socket. Ready must be closed.
 func (s *Server) NewClient() *clientv3.Client {
-	client := v3client.New(s.getRunning().etcd)
-	client.Maintenance = guardedMaintenance{client.Maintenance}
+	running := s.getRunning()
+	client := v3client.New(running.etcd)
+	client.Maintenance = guardedMaintenance{client.Maintenance, running}
 	return client
 }
 
