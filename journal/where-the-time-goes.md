@@ -110,6 +110,37 @@ A second `peak`, at 32fb8991, was stopped by mistake while it was being judged.
 
 Only `zone-loss` is above its limit. Its slowest 1% spend 25 of their 42 s before their first mark.
 
+## After the first fixes of 0.4.0's bugs, at 101ad173
+
+One run each on an AMD EPYC VM with 32 vCPUs, beside light other work. `peak` and `peak-vxlan` are cut to 60 s of arrivals, with seed 71004. `zone-loss --scale 0.406` has seed 71002. Every gate was zero.
+CPU time is from `/proc`, every 5 s, and each node was profiled for 20 s.
+
+| seconds, p50; p90; p99; last | `peak` | `peak-vxlan` | `zone-loss` | its slowest 1%, mean |
+|---|---|---|---|---|
+| Acknowledgement | 0.02; 0.03; 0.04; 0.15 | 0.02; 0.03; 0.12; 0.38 | 0.05; 0.30; 1.05; 3.5 | 0.3 |
+| Arming, with the collectors' queue | 1.6; 3.0; 5.1; 15.6 | 1.6; 3.1; 5.2; 13.8 | 3.5; 23.2; 29.0; 36.0 | 27.0 |
+| Marking | 8.1; 29.9; 29.9; 30.0 | 8.3; 30.0; 31.0; 31.5 | 6.8; **49.1; 61.3**; 70.8 | 60.0 |
+| Proof | 0.9; 5.2; 6.8; 11.9 | 1.0; 5.2; 6.8; 16.4 | 2.5; 7.2; 13.8; 37.8 | 3.4 |
+| **Wait** | **15.0; 33.1; 35.4; 43.9** | **15.4; 33.6; 36.1; 45.9** | **19.4; 61.2; 88.6; 99.4** | **90.7** |
+| The limit | 33.5; 35.5; 38.3; 47.9 | 33.6; 35.5; 38.1; 48.2 | 9.4; 11.3; 14.0; 23.1 | 10.3 |
+| Conclusive | 100% | 100% | 94.6%; engineers 90.0% | |
+| CPU time of the nodes for a trace; its floor | 15.0 ms; 3.4 | 16.2 ms; 3.4 | 13.3 ms | |
+| CPU time of the switches for a datagram | 48 µs | 57 µs | 31 µs, with trunks | |
+
+| cores at full load: computing; in the kernel; runnable without a core | `peak` | `peak-vxlan` | `zone-loss`, in the flood |
+|---|---|---|---|
+| Collectors | 1.9; 0.4; 0.7 | 2.4; 0.5; 0.7 | 4.6; 0.7; **15** |
+| Controllers | 1.8; 0.5; 1.5 | 1.6; 0.4; 1.4 | 2.7; 0.5; 4.3 |
+| Stand-in switches with their agents | 9.2; 5.2; 4 | 12.0; 5.4; 5 | 12.1; 5.5; **42** |
+
+Waiting for the disk took under 0.1 cores in all three.
+
+**`zone-loss` is at 6 times its limit, and twice as slow as 0.4.0.** It refused 18,541 traces, 9,083 of them of small tenants, and gave 431 verdicts a second for 1,218 offered.
+
+- **The collectors wait for a core.** Their low CPU use is not idleness: the machine is full, and the switches take 18 of its cores. Of those the agents' own code has a quarter, the stand-ins and the ledger over half, and Go's runtime a ninth.
+- **The last traces were slowed.** On the full machine the switches fall behind, and [divide the rates of marks](overloaded-switches.md). A sample of 6 s then takes up to its window of 60 s, while its flow keeps sending: 1,000 datagrams for each trace.
+  That fills the machine further, and each collector ran over 4,000 traces with 2,500 queued.
+
 ## What stands in the way
 
 - **The wait** of `peak`, `incident` and `backlog` is at its limit. Only a smaller sample or a higher rate would shorten it.
