@@ -12,26 +12,26 @@ type inbox struct {
 	// read is the queue's readInbox as a task.
 	read func()
 
-	mutex sync.Mutex // Guards the fields below.
-	// waiting is nil while there is no datagram.
-	waiting   *datagramList
+	mutex     sync.Mutex // Guards the fields below.
+	waiting   datagramList
 	dropCount uint64
 }
 
+// datagramList is a linked list, because a buffer that grows with the backlog is copied and collected when the CPU is busiest.
 type datagramList struct {
-	entries []datagramEntry
-	bytes   []byte
+	first, last      *datagramEntry
+	count, byteCount int
 }
 
 type datagramEntry struct {
-	sender *trunkPeer
-	// endOffset is where the datagram ends in bytes, and the next one starts.
-	endOffset   int
+	next        *datagramEntry
+	sender      *trunkPeer
+	bytes       []byte
 	arrivalTime time.Duration
 }
 
-// datagramListPool lets the switches share buffers, which then stay in the cache.
-var datagramListPool = sync.Pool{New: func() any { return new(datagramList) }}
+// datagramEntryPool lets the switches share buffers, which then stay in the cache.
+var datagramEntryPool = sync.Pool{New: func() any { return new(datagramEntry) }}
 
 // enqueueDatagram copies datagram, which arrived at the lab time arrivalTime, to the queue of s that serves sender.
 func (s *hostedSwitch) enqueueDatagram(sender *trunkPeer, datagram []byte, arrivalTime time.Duration) {
@@ -44,38 +44,40 @@ func (s *hostedSwitch) enqueueDatagram(sender *trunkPeer, datagram []byte, arriv
 func (i *inbox) add(sender *trunkPeer, datagram []byte, arrivalTime time.Duration) (wasEmpty bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if wasEmpty = i.waiting == nil; wasEmpty {
-		i.waiting = datagramListPool.Get().(*datagramList)
-	}
-	if list := i.waiting; len(list.bytes)+len(datagram) > i.capacityBytes {
+	list := &i.waiting
+	wasEmpty = list.count == 0
+	if list.byteCount+len(datagram) > i.capacityBytes {
 		i.dropCount++
-	} else {
-		list.bytes = append(list.bytes, datagram...)
-		list.entries = append(list.entries, datagramEntry{sender, len(list.bytes), arrivalTime})
+		return wasEmpty
 	}
+	entry := datagramEntryPool.Get().(*datagramEntry)
+	*entry = datagramEntry{sender: sender, bytes: append(entry.bytes[:0], datagram...), arrivalTime: arrivalTime}
+	if wasEmpty {
+		list.first = entry
+	} else {
+		list.last.next = entry
+	}
+	list.last, list.count, list.byteCount = entry, list.count+1, list.byteCount+len(datagram)
 	return wasEmpty
 }
 
 // readInbox reports the discarded datagrams, and forwards the waiting ones unless the queue is stalled.
 func (q *receiveQueue) readInbox() {
-	var list *datagramList
+	var list datagramList
 	q.inbox.mutex.Lock()
 	dropCount := q.inbox.dropCount
 	if q.inbox.dropCount = 0; !q.isStalled {
-		list, q.inbox.waiting = q.inbox.waiting, nil
+		list, q.inbox.waiting = q.inbox.waiting, datagramList{}
 	}
 	q.inbox.mutex.Unlock()
-	if q.reportDrops(dropCount); list == nil {
-		return
+	q.reportDrops(dropCount)
+	if list.count >= receiveBatchSize {
+		q.owner.NoteReceiveBacklog(float64(list.byteCount) / float64(q.inbox.capacityBytes))
 	}
-	if len(list.entries) >= receiveBatchSize {
-		q.owner.NoteReceiveBacklog(float64(len(list.bytes)) / float64(q.inbox.capacityBytes))
+	for list.first != nil {
+		entry := list.first
+		q.forwardDatagram(entry.sender.id, entry.bytes, q.worker.fleet.clock.Now()-entry.arrivalTime)
+		list.first, entry.next = entry.next, nil
+		datagramEntryPool.Put(entry)
 	}
-	startOffset := 0
-	for _, entry := range list.entries {
-		q.forwardDatagram(entry.sender.id, list.bytes[startOffset:entry.endOffset], q.worker.fleet.clock.Now()-entry.arrivalTime)
-		startOffset = entry.endOffset
-	}
-	list.entries, list.bytes = list.entries[:0], list.bytes[:0]
-	datagramListPool.Put(list)
 }
