@@ -3658,6 +3658,17 @@ components:
           items:
             type: string
           title: tenants
+        verdict_supplement:
+          type: string
+          title: verdict_supplement
+          format: byte
+          description: |-
+            Only in storage, in a last entry without a direction: a Verdict with the fields that 0.4.0 would return without redaction,
+             and the Wording of the whole verdict. That release preserves this message, and never returns it.
+        supplement_wording:
+          type: string
+          title: supplement_wording
+          format: byte
       title: RuleOwner
       additionalProperties: false
       description: |-

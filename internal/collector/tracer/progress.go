@@ -27,6 +27,9 @@ func (t *Tracer) Progress(now time.Duration) *pb.Progress {
 	for _, direction := range directions {
 		for _, node := range direction.GetNodes() {
 			node.LostCount = 0
+			if len(node.GetExits()) > 0 { // A controller of 0.4.0 would return these ports without redaction.
+				node.Exits, node.ExitPort = nil, ""
+			}
 		}
 		for _, edge := range direction.GetEdges() {
 			edge.LostCount = 0

@@ -85,7 +85,7 @@ var fieldClasses = parseFieldClasses(map[fieldClass]string{
 		Trace summary next_step wording lead evidence late_records rule_owners
 		Wording release summary next_step headline form_next_step lead
 		Lead what where action customer
-		RuleOwner tenants
+		RuleOwner tenants verdict_supplement supplement_wording
 		Flow protocol source_address destination_address
 		Drop rule_id rule_group rule_text rule_name allow_groups detail
 		DirectionResult lost_flows destination watched_entries

@@ -56,9 +56,15 @@ func (r Record) decode() (*pb.Trace, *pb.StoredTrace, error) {
 	} else if trace.VerdictTime != nil {
 		trace.Verdict, trace.RuleOwners = &pb.Verdict{}, r.Trace.GetRuleOwners()
 		err = errors.Join(err, layout.DecodeMessage(r.Trace.GetVerdict(), trace.Verdict))
-		if encoded := r.Trace.GetWording(); len(encoded) > 0 {
+		wording := r.Trace.GetWording()
+		if last := len(trace.RuleOwners) - 1; last >= 0 && len(trace.RuleOwners[last].GetVerdictSupplement()) > 0 {
+			wording = trace.RuleOwners[last].GetSupplementWording()
+			err = errors.Join(err, mergeSupplement(trace.Verdict, trace.RuleOwners[last].GetVerdictSupplement()))
+			trace.RuleOwners = append([]*pb.RuleOwner(nil), trace.RuleOwners[:last]...)
+		}
+		if len(wording) > 0 {
 			trace.Wording = &pb.Wording{}
-			err = errors.Join(err, layout.DecodeMessage(encoded, trace.Wording))
+			err = errors.Join(err, layout.DecodeMessage(wording, trace.Wording))
 		}
 	}
 	if r.Evidence != nil && r.Evidence.Evidence != nil {

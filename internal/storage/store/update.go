@@ -205,7 +205,7 @@ func (s *Store) buildWrite(ctx context.Context, change *traceChange) (*write, er
 		change.verdict.RuleOwners = s.findRuleOwners(ctx, change)
 	}
 	if isArchivedWhole && change.verdict != nil {
-		if err := s.addWording(ctx, change); err != nil {
+		if err := s.completeVerdict(ctx, change); err != nil {
 			return nil, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
 	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
@@ -34,33 +35,59 @@ func (s *Store) getLoggedRequest(tag mark.Tag) (encoded []byte) {
 	return encoded
 }
 
-// addWording stores the wording of the verdict of change with it. A trace whose request is damaged gets none, and neither does one
-// whose wording fails: the verdict must be stored all the same.
-func (s *Store) addWording(ctx context.Context, change *traceChange) error {
+// completeVerdict adds the wording to the verdict of change, and separates its supplement.
+func (s *Store) completeVerdict(ctx context.Context, change *traceChange) error {
+	trace, err := s.readRequest(ctx, change)
+	if err != nil {
+		return err
+	}
+	stored, wording := change.verdict, s.encodeWording(trace, change.decided)
+	if reduced, supplement := splitVerdict(change.decided); supplement != nil {
+		stored.Verdict = layout.CompressEncoded(layout.EncodeMessageBytes(reduced))
+		stored.RuleOwners = append(stored.RuleOwners, &pb.RuleOwner{VerdictSupplement: layout.EncodeMessageBytes(supplement), SupplementWording: wording})
+		wording = s.encodeWording(trace, reduced)
+	}
+	if wording != nil {
+		stored.Wording = layout.CompressEncoded(wording)
+	}
+	return nil
+}
+
+// readRequest returns the trace of change without a verdict, or nil if its request is damaged.
+func (s *Store) readRequest(ctx context.Context, change *traceChange) (*pb.Trace, error) {
 	encoded := change.request
 	if encoded == nil {
 		response, err := s.Transact(ctx, kv.InteractiveRead, clientv3.OpGet(layout.FormatTagKey(layout.TracePrefix, change.tag)))
 		if errors.Is(err, ErrDamaged) {
-			return nil
+			return nil, nil
 		} else if err != nil {
-			return err
+			return nil, err
 		}
 		encoded = kv.GetValue(response.Responses[0])
 	}
 	stored := &pb.StoredTrace{}
 	if isIntact := encoded != nil && layout.DecodeMessage(encoded, stored) == nil; !isIntact {
+		return nil, nil
+	}
+	return convertTrace(change.tag, stored), nil
+}
+
+// encodeWording sets the verdict of trace, and returns its wording. It returns nil if trace is nil or the wording fails: the verdict
+// must be stored all the same.
+func (s *Store) encodeWording(trace *pb.Trace, verdict *pb.Verdict) (encoded []byte) {
+	if trace == nil {
 		return nil
 	}
-	trace := convertTrace(change.tag, stored)
-	trace.Verdict = change.decided
+	trace.Verdict = verdict
 	wording, err := buildWording(trace)
 	if err == nil {
-		change.verdict.Wording, err = layout.CompressMessage(wording)
+		encoded, err = proto.Marshal(wording)
 	}
 	if err != nil {
 		s.logger.Error("a verdict is stored without its wording", "trace", trace.GetId(), "error", err)
+		return nil
 	}
-	return nil
+	return encoded
 }
 
 // buildWording returns a panic as an error. A collector repeats its commit at each controller in turn, and would stop all of them.

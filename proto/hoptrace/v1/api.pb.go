@@ -862,12 +862,16 @@ func (x *Wording) GetLead() *Lead {
 // RuleOwner has the tenants whose rule a loss site may name, by the inventory at the verdict's commit. A caller who is
 // limited to tenants sees the rule only with all of them.
 type RuleOwner struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Direction     Direction              `protobuf:"varint,1,opt,name=direction,proto3,enum=hoptrace.v1.Direction" json:"direction,omitempty"`
-	SiteIndex     uint32                 `protobuf:"varint,2,opt,name=site_index,json=siteIndex,proto3" json:"site_index,omitempty"`
-	Tenants       []string               `protobuf:"bytes,3,rep,name=tenants,proto3" json:"tenants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Direction Direction              `protobuf:"varint,1,opt,name=direction,proto3,enum=hoptrace.v1.Direction" json:"direction,omitempty"`
+	SiteIndex uint32                 `protobuf:"varint,2,opt,name=site_index,json=siteIndex,proto3" json:"site_index,omitempty"`
+	Tenants   []string               `protobuf:"bytes,3,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// Only in storage, in a last entry without a direction: a Verdict with the fields that 0.4.0 would return without redaction,
+	// and the Wording of the whole verdict. That release preserves this message, and never returns it.
+	VerdictSupplement []byte `protobuf:"bytes,440,opt,name=verdict_supplement,json=verdictSupplement,proto3" json:"verdict_supplement,omitempty"`
+	SupplementWording []byte `protobuf:"bytes,441,opt,name=supplement_wording,json=supplementWording,proto3" json:"supplement_wording,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RuleOwner) Reset() {
@@ -917,6 +921,20 @@ func (x *RuleOwner) GetSiteIndex() uint32 {
 func (x *RuleOwner) GetTenants() []string {
 	if x != nil {
 		return x.Tenants
+	}
+	return nil
+}
+
+func (x *RuleOwner) GetVerdictSupplement() []byte {
+	if x != nil {
+		return x.VerdictSupplement
+	}
+	return nil
+}
+
+func (x *RuleOwner) GetSupplementWording() []byte {
+	if x != nil {
+		return x.SupplementWording
 	}
 	return nil
 }
@@ -2903,12 +2921,14 @@ const file_hoptrace_v1_api_proto_rawDesc = "" +
 	"\tnext_step\x18\x03 \x01(\tR\bnextStep\x12\x1a\n" +
 	"\bheadline\x18\x04 \x01(\tR\bheadline\x12$\n" +
 	"\x0eform_next_step\x18\x05 \x01(\tR\fformNextStep\x12&\n" +
-	"\x04lead\x18\xde\x02 \x01(\v2\x11.hoptrace.v1.LeadR\x04lead\"z\n" +
+	"\x04lead\x18\xde\x02 \x01(\v2\x11.hoptrace.v1.LeadR\x04lead\"\xda\x01\n" +
 	"\tRuleOwner\x124\n" +
 	"\tdirection\x18\x01 \x01(\x0e2\x16.hoptrace.v1.DirectionR\tdirection\x12\x1d\n" +
 	"\n" +
 	"site_index\x18\x02 \x01(\rR\tsiteIndex\x12\x18\n" +
-	"\atenants\x18\x03 \x03(\tR\atenants\"\xe0\x01\n" +
+	"\atenants\x18\x03 \x03(\tR\atenants\x12.\n" +
+	"\x12verdict_supplement\x18\xb8\x03 \x01(\fR\x11verdictSupplement\x12.\n" +
+	"\x12supplement_wording\x18\xb9\x03 \x01(\fR\x11supplementWording\"\xe0\x01\n" +
 	"\x12CreateTraceRequest\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.hoptrace.v1.TraceRequestR\arequest\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12#\n" +
