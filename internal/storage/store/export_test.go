@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 
+	"github.com/curiocloud/hoptrace/internal/storage/inventory/table"
 	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
 	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
 )
@@ -30,4 +31,12 @@ func CountUnindexedBuckets(current *Inventory) int {
 	index.slot <- struct{}{}
 	defer func() { <-index.slot }()
 	return len(index.listStaleBuckets(current.source, 0, len(index.buckets)))
+}
+
+// ScanAllBuckets passes each stored bucket of i to visit.
+func (i *Inventory) ScanAllBuckets(ctx context.Context, visit func([]byte)) error {
+	return i.source.ScanBuckets(ctx, 0, table.BucketCount, func(_ table.BucketID, bucket []byte) error {
+		visit(bucket)
+		return nil
+	})
 }

@@ -160,7 +160,11 @@ func (s *Store) writeUpdates(ctx context.Context, pending []*inventoryUpdate) []
 		write = &sharedUpdate{results: slices.Repeat([]error{err}, len(pending))}
 	}
 	if !write.isEmpty() {
-		isStored, err := s.commitInventoryWrite(ctx, write)
+		commitWrite := s.commitInventoryWrite
+		if write.exceedsLimits() {
+			commitWrite = s.commitInventorySteps
+		}
+		isStored, err := commitWrite(ctx, write)
 		if err != nil {
 			write.results = slices.Repeat([]error{err}, len(write.results))
 		} else if !isStored {
@@ -186,10 +190,12 @@ type sharedUpdate struct {
 	updateIDs            []uint64
 	estimatedBytes       int
 	omitsSwitchAddresses bool
-	// pauseID is the value of layout.UpdatePauseKey at the time of the write.
-	pauseID string
+	// pauseID is the value of layout.UpdatePauseKey at the time of the write, and modRevision is the revision of the write.
+	pauseID     string
+	modRevision int64
 
 	// encode sets the fields below.
+	head        *pb.StoredInventory
 	encodedHead string
 	operations  []clientv3.Op
 	byteCount   int
@@ -212,7 +218,7 @@ func prepareUpdates(ctx context.Context, read func(context.Context) (*Inventory,
 			break
 		}
 	}
-	// The estimate may be too low. Only an update that is too large by itself is refused.
+	// The estimate may be too low. Only an update that is too large by itself takes several writes.
 	if write.encode(); write.exceedsLimits() && len(write.results) > 1 {
 		return prepareUpdates(ctx, read, pending[:len(write.results)/2])
 	}
@@ -290,12 +296,40 @@ func (w *sharedUpdate) encode() {
 		})
 	}
 	_ = compressions.Wait() // None fails.
-	w.encodedHead = layout.EncodeMessage(head)
+	w.head, w.encodedHead = head, layout.EncodeMessage(head)
 	w.operations, w.byteCount = kv.NewPuts(append(values, layout.KeyValue{Key: layout.InventoryKey, Value: w.encodedHead}))
 }
 
 func (w *sharedUpdate) exceedsLimits() bool {
 	return w.byteCount > kv.MaxWriteBytes || len(w.operations) > kv.MaxNestedOperationCount*kv.MaxNestedOperationCount
+}
+
+// commitInventorySteps is commitInventoryWrite for a write that exceeds the limits. Each step is conditional on the one before it.
+// If a step after the entries' fails, the table of addresses keeps some obsolete records until the next import.
+func (s *Store) commitInventorySteps(ctx context.Context, whole *sharedUpdate) (isStored bool, err error) {
+	steps, entryIndex, err := whole.base.SplitChange(ctx, whole.change, maxSharedWriteBytes)
+	if err != nil {
+		return false, err
+	}
+	base := whole.base
+	entries := &sharedUpdate{base: base, change: steps[entryIndex], updateIDs: whole.updateIDs}
+	if entries.encode(); entries.exceedsLimits() {
+		return s.commitInventoryWrite(ctx, entries) // It is refused before any step.
+	}
+	for index, change := range steps {
+		step := &sharedUpdate{base: base, change: change, omitsSwitchAddresses: whole.omitsSwitchAddresses}
+		if index == entryIndex {
+			step.updateIDs = whole.updateIDs
+		}
+		step.encode()
+		if isStored, err = s.commitInventoryWrite(ctx, step); !isStored && index <= entryIndex {
+			return false, err
+		} else if !isStored {
+			break
+		}
+		whole.pauseID, base = step.pauseID, &Inventory{head: step.head, headModRevision: step.modRevision}
+	}
+	return true, nil
 }
 
 // commitInventoryWrite reports false if another import or update came after the base of write.
@@ -314,11 +348,13 @@ func (s *Store) commitInventoryWrite(ctx context.Context, write *sharedUpdate) (
 	response := result.Responses[0].GetResponseTxn()
 	write.pauseID = string(kv.GetValue(result.Responses[1]))
 	if response.GetSucceeded() {
+		write.modRevision = result.Header.GetRevision()
 		return true, nil
 	}
 	// Another copy of this request may have been applied first, and other changes after it, which a repeat would undo.
 	for version := kv.GetKeyValue(response.Responses[0]); version.GetModRevision() > base.headModRevision; {
 		if string(version.Value) == write.encodedHead {
+			write.modRevision = version.ModRevision
 			return true, nil
 		}
 		earlier, err := s.Read(ctx, clientv3.OpGet(layout.InventoryKey, kv.AtRevision(version.ModRevision-1)...))

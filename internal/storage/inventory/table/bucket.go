@@ -128,7 +128,7 @@ func iterateRecords(bucket []byte) iter.Seq2[[]byte, []byte] {
 
 // EstimateStoredBytes returns about the compressed size of bucket, which has id. The hashes of addresses hardly compress.
 func EstimateStoredBytes(id BucketID, bucket []byte) int {
-	if id >= addressTable.firstBucket && id < vmTable.firstBucket {
+	if isAddressBucket(id) {
 		return len(bucket)
 	}
 	return len(bucket) * 2 / 5
