@@ -46,6 +46,13 @@ func (g *grouping) listRows(ctx context.Context) ([]*pb.Incident, error) {
 	if err := g.tallyGroups(ctx, rows); err != nil {
 		return nil, err
 	}
+	memberKeys := map[uint64]bool{}
+	for _, row := range rows {
+		for _, key := range row.Keys[:min(len(row.Keys), MaxMemberCount)] {
+			memberKeys[key] = true
+		}
+	}
+	g.locateKeys(memberKeys)
 	incidents := make([]*pb.Incident, len(rows))
 	return incidents, runParallel(ctx, len(rows), func(worker *incidentWorker, index int) error {
 		row := rows[index]

@@ -58,6 +58,15 @@ type lossSource struct {
 	order  lossOrder
 	// hasCounts is set if the counts of the run sum up exactly the losses that the query selects.
 	hasCounts bool
+	// lossesByKey is nil unless locateKeys has scanned the source.
+	lossesByKey map[uint64]array
+}
+
+func (s lossSource) getKeyField() int {
+	if s.order == tenantFirst {
+		return 1
+	}
+	return 0
 }
 
 // unarchivedLoss is a loss that the index lacks.
@@ -187,13 +196,13 @@ func (g *grouping) selectSources(v *View) (recordCount int64) {
 			for _, tenant := range tenants {
 				hash := hashFields(tenantTerm, tenant)
 				if losses := r.tenantLosses.selectRange(&v.reader, 0, hash, hash); losses.count > 0 {
-					g.sources, recordCount = append(g.sources, lossSource{r, losses, tenantFirst, false}), recordCount+losses.count
+					g.sources, recordCount = append(g.sources, lossSource{run: r, losses: losses, order: tenantFirst}), recordCount+losses.count
 				}
 			}
 		case r.bounds.minVerdictTime >= int64(g.start):
-			g.sources, recordCount = append(g.sources, lossSource{r, r.losses, keyFirst, true}), recordCount+r.counts.count
+			g.sources, recordCount = append(g.sources, lossSource{run: r, losses: r.losses, order: keyFirst, hasCounts: true}), recordCount+r.counts.count
 		default:
-			g.sources, recordCount = append(g.sources, lossSource{r, r.losses, keyFirst, false}), recordCount+r.losses.count
+			g.sources, recordCount = append(g.sources, lossSource{run: r, losses: r.losses, order: keyFirst}), recordCount+r.losses.count
 		}
 	}
 	return recordCount
@@ -201,12 +210,8 @@ func (g *grouping) selectSources(v *View) (recordCount int64) {
 
 // readLosses yields the losses of source within the period whose keys are from first to last.
 func (g *grouping) readLosses(reader *pageReader, source lossSource, first, last uint64) iter.Seq[loss] {
-	keyField := 0
-	if source.order == tenantFirst {
-		keyField = 1
-	}
 	return func(yield func(loss) bool) {
-		for record := range source.losses.selectRange(reader, keyField, first, last).all(reader) {
+		for record := range source.losses.selectRange(reader, source.getKeyField(), first, last).all(reader) {
 			if current := decodeLoss(record, source.order); current.time >= g.start && !yield(current) {
 				return
 			}
@@ -295,13 +300,38 @@ func (t *tally) add(added loss) {
 	}
 }
 
+// locateKeys finds the losses of keys in each source whose scan is faster than a search for each key. buildIncident then takes only those keys.
+func (g *grouping) locateKeys(keys map[uint64]bool) {
+	var reader pageReader
+	for sourceIndex, source := range g.sources {
+		if int64(len(keys))*searchCostInRecords <= source.losses.count {
+			continue
+		}
+		located := map[uint64]array{}
+		for start, end := int64(0), int64(0); start < source.losses.count; start = end {
+			key := getField(source.losses.getSequentially(&reader, start), source.getKeyField())
+			for end < source.losses.count && getField(source.losses.getSequentially(&reader, end), source.getKeyField()) == key {
+				end++
+			}
+			if keys[key] {
+				located[key] = source.losses.slice(start, end)
+			}
+		}
+		g.sources[sourceIndex].lossesByKey = located
+	}
+}
+
 func (g *grouping) buildIncident(worker *incidentWorker, key uint64) (*pb.Incident, error) {
 	clear(worker.tenants)
 	sum := tally{tenants: worker.tenants}
 	runsBySite := map[uint64]*run{}
 	for _, source := range g.sources {
+		first, last := key, key
+		if source.lossesByKey != nil {
+			source.losses, first, last = source.lossesByKey[key], 0, math.MaxUint64
+		}
 		var previousSite uint64
-		for current := range g.readLosses(&worker.reader, source, key, key) {
+		for current := range g.readLosses(&worker.reader, source, first, last) {
 			if sum.add(current); current.site != previousSite {
 				runsBySite[current.site], previousSite = source.run, current.site
 			}
