@@ -39,7 +39,9 @@ const (
 	electionTimeout   = 500 * time.Millisecond
 	// backendBatchInterval avoids 16 of etcd's 20 database synchronizations a second. Durability comes from the log.
 	backendBatchInterval = 500 * time.Millisecond
-	maxTxnOps            = 1024
+	// backendBatchLimit bounds etcd's read buffer, which keeps the values of its largest batch, such as one of an import, for good.
+	backendBatchLimit = 1000
+	maxTxnOps         = 1024
 	// snapshotEntryCount bounds the log that a restart reads; see journal/disk-guard.md.
 	snapshotEntryCount = 1000
 	// catchUpEntryCount entries stay in memory for a slow member, which otherwise gets the database. An entry is a batch of up
@@ -168,6 +170,7 @@ func (c Config) buildServerConfig(clusterToken string) config.ServerConfig {
 		QuotaBackendBytes:      c.QuotaBytes,
 		BackendFreelistType:    bolt.FreelistMapType,
 		BackendBatchInterval:   backendBatchInterval,
+		BackendBatchLimit:      backendBatchLimit,
 		SnapshotCount:          snapshotEntryCount,
 		SnapshotCatchUpEntries: catchUpEntryCount,
 		MaxTxnOps:              maxTxnOps,
