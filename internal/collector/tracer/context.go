@@ -13,6 +13,8 @@ type traceContext struct {
 	plan     *pb.TracePlan
 	deadline time.Duration
 	phase    phase
+	// windowExtension gives back the time that overloaded switches have cost the sample.
+	windowExtension time.Duration
 
 	state   *pb.TraceState
 	version int64
@@ -40,6 +42,11 @@ func (t *traceContext) wakeAt(dueTime time.Duration) {
 	if dueTime > t.now {
 		t.actions.WakeTime = min(t.actions.WakeTime, dueTime)
 	}
+}
+
+// getWindow returns the plan's window with its extension.
+func (t *traceContext) getWindow() time.Duration {
+	return t.plan.GetWindow().AsDuration() + t.windowExtension
 }
 
 func (t *traceContext) getTransitBound() time.Duration { return t.plan.GetTransitBound().AsDuration() }

@@ -293,7 +293,7 @@ func (g *grantPlanner) pollSampler(o *origin) {
 	if !o.isReply() {
 		o.session.requestStatus(o.stateTime + timing.rateCheckDelay)
 	}
-	remainingTime := min(computeDuration(float64(g.countUnused(o)), g.estimateRate(o)), g.plan.GetWindow().AsDuration()-o.getWindowUsed())
+	remainingTime := min(computeDuration(float64(g.countUnused(o)), g.estimateRate(o)), g.getWindow()-o.getWindowUsed())
 	if o.hasMatched || slices.ContainsFunc(g.state.GetGrants(), o.holds) {
 		o.session.pollStatus(remainingTime + timing.unsettledPollInterval)
 	} else {
@@ -336,7 +336,7 @@ func (g *grantPlanner) estimateShare(o *origin) (estimate share, endTime time.Du
 // countUsableIDs returns how many marks the rate limit allows o from now until its window ends. IDs beyond that would be
 // lost to the other samplers.
 func (g *grantPlanner) countUsableIDs(o *origin) float64 {
-	remainingTime := g.plan.GetWindow().AsDuration() - o.getWindowUsed()
+	remainingTime := g.getWindow() - o.getWindowUsed()
 	if o.discovery.epoch == o.epoch {
 		remainingTime += o.discovery.windowUsed
 	}

@@ -60,7 +60,7 @@ func (t *originTable) countSpareMarks() float64 {
 	for _, o := range t.origins {
 		markedCount, windowUsed = markedCount+o.sampler.GetMarkedCount(), max(windowUsed, o.getWindowUsed())
 	}
-	return float64(t.plan.GetPacketCap())*(1+windowUsed.Seconds()/t.plan.GetWindow().AsDuration().Seconds())/2 - float64(markedCount)
+	return float64(t.plan.GetPacketCap())*(1+windowUsed.Seconds()/t.getWindow().Seconds())/2 - float64(markedCount)
 }
 
 // computeRateFactor returns by how much o raises its rate to find uncounted links, or after a loss that was over before the

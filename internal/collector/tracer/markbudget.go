@@ -9,6 +9,9 @@ import (
 // pathSearchTime is for how long the first marks of a trace may take to show its path.
 const pathSearchTime = 3 * time.Second
 
+// windowStepCount steps of an extension make up the plan's window.
+const windowStepCount = 8
+
 // PathKnowledge is how well a trace knows the switches that its next marks will cross.
 type PathKnowledge uint8
 
@@ -38,6 +41,9 @@ type markBudget struct {
 	maxRate float64
 	// rateDivisor, unless it is 0, divides the rate of each direction, because a switch of the path falls behind.
 	rateDivisor uint32
+	// The divisor had cost the sample lostTime at divisorTime, and has cost it lostShare of the time since.
+	lostTime, divisorTime time.Duration
+	lostShare             float64
 	// firstMarkTime is when a mark was first seen, if hasSeenMark.
 	firstMarkTime time.Duration
 	hasSeenMark   bool
@@ -94,12 +100,37 @@ func (t *rateModel) getBudgetRate() float64 {
 
 // updateRateDivisor takes the highest divisor of the switches on the path. It applies to interactive traces too.
 func (t *rateModel) updateRateDivisor() {
-	t.budget.rateDivisor = 0
+	b := &t.budget
+	b.lostTime += time.Duration(b.lostShare * float64(t.now-b.divisorTime))
+	b.rateDivisor, b.lostShare, b.divisorTime = 0, 0, t.now
 	for _, s := range t.sessions {
 		if s.isOnPath && t.config.GetMarkRateDivisor != nil {
-			t.budget.rateDivisor = max(t.budget.rateDivisor, t.config.GetMarkRateDivisor(s.switchID))
+			b.rateDivisor = max(b.rateDivisor, t.config.GetMarkRateDivisor(s.switchID))
 		}
 	}
+	for _, o := range t.origins {
+		if b.rateDivisor <= 1 || b.isHeld || !o.isOpen() {
+			continue
+		}
+		// A flow that has fewer packets than the divided rate loses no mark.
+		fullRate := min(t.getReservedRate(), t.getMarkRate())
+		if !t.plan.GetProbe() {
+			fullRate = min(fullRate, o.measureMatchRate())
+		}
+		if fullRate > t.getBudgetRate() {
+			b.lostShare = max(b.lostShare, 1-t.getBudgetRate()/fullRate)
+			t.extendWindow(o)
+		}
+	}
+}
+
+// extendWindow rounds the lost time up to a step, so that few requests are needed and each precedes the end of the window. It
+// leaves o, which is open, the time to prove its sample by the deadline.
+func (t *rateModel) extendWindow(o *origin) {
+	step := max(t.plan.GetWindow().AsDuration()/windowStepCount, timing.tick)
+	spareTime := t.deadline - timing.proofTime - (o.session.statusTime + t.plan.GetWindow().AsDuration() + o.discovery.windowUsed - o.getWindowUsed())
+	t.windowExtension = max(t.windowExtension, min(t.budget.lostTime+step+step/2, spareTime).Truncate(step))
+	t.wakeAt(t.now + step/4)
 }
 
 // computeHeldLimit returns the mark limit while HoldMarking applies.

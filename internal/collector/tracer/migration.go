@@ -162,7 +162,7 @@ func (f *nicFollower) isKnownBusy(o *origin, endTime time.Duration) bool {
 		return s.deliveryGapCount > 0 || (s.hasDelivered && s.state != pb.ArmState_armed)
 	})
 	grantEndTime := o.session.statusTime + computeDuration(float64(f.countUnused(o)), f.estimateRate(o))
-	windowEndTime := o.session.statusTime + f.plan.GetWindow().AsDuration() - o.getWindowUsed()
+	windowEndTime := o.session.statusTime + f.getWindow() - o.getWindowUsed()
 	return isSampleUniform && !mayHaveGap && !o.isMisplaced && endTime < min(grantEndTime+timing.unsettledPollInterval, windowEndTime-2*idleLookupInterval)
 }
 

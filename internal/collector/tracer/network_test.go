@@ -138,6 +138,8 @@ type chainSwitch struct {
 	refuses, isUnreachable, denies, losesOnLink, stripsOnLink bool
 	// sendsCompact is set if the next link carries only the compact mark.
 	sendsCompact bool
+	// markRateDivisor, unless it is 0, is that of its statuses.
+	markRateDivisor uint32
 	// dropsMark selects the marked packets that the next link loses, by the number of marks so far.
 	dropsMark func(markCount int) bool
 	// dropsPacket is called for every packet on the next link, marked or not.
@@ -210,9 +212,10 @@ func (s *chainSwitch) makeConfig(armAhead bool) agent.Config {
 // startTracer replaces the tracer, as a takeover does.
 func (n *network) startTracer() {
 	n.tracer = tracer.New(n.now, tracer.Config{Plan: n.plan, State: n.state, Version: n.version, DriverID: uint64(n.now) + 1, RecordLimit: n.recordLimit,
-		ServedPeriods:  n.servedPeriods,
-		GetBacklogTime: func(string) time.Duration { return min(n.now, n.backlogEnd) },
-		GetOutage:      n.getOutage, ListReachingCollectors: func(string) []string { return n.reachingNames },
+		ServedPeriods:      n.servedPeriods,
+		GetBacklogTime:     func(string) time.Duration { return min(n.now, n.backlogEnd) },
+		GetMarkRateDivisor: func(switchID string) uint32 { return max(1, n.switches[switchID[1]-'0'].markRateDivisor) },
+		GetOutage:          n.getOutage, ListReachingCollectors: func(string) []string { return n.reachingNames },
 	})
 	for _, s := range n.switches {
 		if s.session != nil {

@@ -98,7 +98,7 @@ func (w *replyWatcher) buildReplyCounters(s *session) (samplers []*pb.Sampler) {
 		if counter.SwitchID == s.switchID {
 			samplers = append(samplers, &pb.Sampler{
 				SamplerId: counter.ID, Port: counter.Port, Selector: counter.Selector.Proto(), EchoIdentifier: counter.EchoIdentifier, Stop: w.phase >= attaching,
-				CountsOnly: true, MarksPerSecond: w.plan.GetMarksPerSecond(), Lease: int64(w.deadline - w.now), Window: int64(w.plan.GetWindow().AsDuration()),
+				CountsOnly: true, MarksPerSecond: w.plan.GetMarksPerSecond(), Lease: int64(w.deadline - w.now), Window: int64(w.getWindow()),
 			})
 		}
 	}

@@ -19,6 +19,8 @@ type samplerSettings struct {
 	isStopping     bool
 	marksPerSecond float64
 	markLimit      uint32
+	// windowExtension is that of the trace.
+	windowExtension time.Duration
 }
 
 // samplerController derives the settings of each sampler, and pauses those whose marks could prove nothing.
@@ -29,7 +31,7 @@ type samplerController struct {
 }
 
 func (g *grantPlanner) getDesiredSettings(o *origin) samplerSettings {
-	desired := samplerSettings{isSet: true, isStopping: o.isStopping, marksPerSecond: g.getOriginRate(o), markLimit: o.limit.desired}
+	desired := samplerSettings{isSet: true, isStopping: o.isStopping, marksPerSecond: g.getOriginRate(o), markLimit: o.limit.desired, windowExtension: g.windowExtension}
 	for _, grant := range g.state.GetGrants() {
 		if o.holds(grant) {
 			desired.grantCount++
@@ -61,6 +63,10 @@ func (c *samplerController) buildSampler(o *origin) *pb.Sampler {
 		sampler.DiscoveryCount = c.countDiscoveryIDs(o)
 		sampler.FirstMarkDelay = new(int64(c.computeFirstMarkDelay(o)))
 	}
+	if c.windowExtension > 0 {
+		// A sampler keeps its longest window, so the remainder would not lengthen it.
+		sampler.Window = int64(c.getWindow())
+	}
 	if o.discovery.epoch == o.epoch {
 		sampler.Window += int64(o.discovery.windowUsed)
 	}
@@ -84,7 +90,7 @@ func (c *samplerController) buildTenantCounters(s *session) (samplers []*pb.Samp
 		if c.plan.GetProbe() && o.session == s && !o.isClosed {
 			samplers = append(samplers, &pb.Sampler{
 				SamplerId: fact.ComputeTenantCounterID(o.index), Port: o.GetPort(), Selector: o.GetSelector(), CountsOnly: true, Stop: o.isStopping,
-				MarksPerSecond: c.plan.GetMarksPerSecond(), Lease: int64(c.deadline - c.now), Window: int64(c.plan.GetWindow().AsDuration()),
+				MarksPerSecond: c.plan.GetMarksPerSecond(), Lease: int64(c.deadline - c.now), Window: int64(c.getWindow()),
 			})
 		}
 	}
