@@ -90,7 +90,7 @@ func (e *event) encode() *pb.Event {
 		IsAddressed: e.isAddressed, IsOuterFragment: e.isOuterFragment, OuterHeader: e.outerHeader.encode(), SiblingCount: uint32(e.siblingCount),
 	}
 	if e.kind == pb.EventKind_error {
-		message.Drop = e.drop.encode()
+		message.Drop = new(e.drop.Value()).encode()
 	}
 	return message
 }

@@ -136,6 +136,7 @@ func (a *Agent) indexVisits(pair *heldPair) {
 	if pair.keys != nil {
 		return
 	}
+	a.endMatchingSeries(pair, func(*visitSeries) bool { return true })
 	pair.keys, pair.keyCompleteSince = map[uint32]*keyEntry{}, pair.completeSince
 	for held := pair.visits.first; held != nil; held = held.links[pairLink].next {
 		entry := a.findOrAddKeyEntry(pair, held.fingerprint)

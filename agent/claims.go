@@ -138,6 +138,9 @@ func (a *Agent) addClaim(t *trace, message *pb.Claim) *claim {
 	t.claims.list = append(t.claims.list, added)
 	added.group, added.fragmentGroup = peer.claims.add(added, false), peer.claims.add(added, true)
 	added.initialSkipCount = added.fragmentGroup.skipCount
+	for pair := range added.listPairs {
+		a.endMatchingSeries(pair, func(s *visitSeries) bool { return added.matches(&s.records[0].packet) })
+	}
 	switch rivals := added.group.claims; {
 	case len(rivals) == maxCopyCount+1:
 		for _, rival := range rivals {
@@ -174,7 +177,6 @@ func (a *Agent) replayVisits(c *claim, since time.Duration) {
 	if a.updateKeyRequirement(t, len(visits), a.now()) {
 		return
 	}
-	slices.SortFunc(visits, func(left, right *heldVisit) int { return cmp.Compare(left.id, right.id) })
 	a.replayHeldVisits(visits, c, false)
 	// The visits that were removed since an earlier replay are in the log.
 	c.completeSince, c.hasCopied = min(completeSince, c.completeSince), true
@@ -195,6 +197,7 @@ func (t *trace) noteReplay(initialCount uint32) bool {
 
 // replayHeldVisits logs visits for the trace of c, which has named their keys if hasKey is set, and then queues them as claimed.
 func (a *Agent) replayHeldVisits(visits []*heldVisit, c *claim, hasKey bool) {
+	slices.SortFunc(visits, func(left, right *heldVisit) int { return cmp.Compare(left.id, right.id) })
 	for _, held := range visits {
 		a.replayVisit(held, c, hasKey)
 	}
@@ -260,9 +263,18 @@ func (a *Agent) addClaimant(held *heldVisit, c *claim) (user *claimant, isNew bo
 		a.appendGap(t, t.startTime, a.now(), gapKind{})
 		return nil, false
 	}
-	held.claimants = append(held.claimants, claimant{claim: c, visitNumber: mark.FirstVisitNumber + mark.PacketID(t.claims.visitCount), isConfirmed: !c.isShared})
-	t.claims.visitCount++
+	held.claimants = append(held.claimants, claimant{claim: c, visitNumber: t.claims.takeVisitNumber(), isConfirmed: !c.isShared})
 	return &held.claimants[len(held.claimants)-1], true
+}
+
+func (c *traceClaims) takeVisitNumber() mark.PacketID {
+	c.visitCount++
+	return mark.FirstVisitNumber + mark.PacketID(c.visitCount-1)
+}
+
+// makeVisit returns the Visit under which the trace of c logs the records with visitNumber.
+func (c *claim) makeVisit(visitNumber mark.PacketID) Visit {
+	return newVisit(c.trace, mark.Mark{Tag: c.trace.tag, PacketID: visitNumber, HopIndex: c.hopIndex})
 }
 
 // logHeldRecord copies the record of held with recordIndex into the trace of user. isReplay is set if the event was in the past.
@@ -271,15 +283,15 @@ func (a *Agent) logHeldRecord(held *heldVisit, user *claimant, recordIndex int, 
 	// The reply to a short connection precedes its key. If it is another flow's, the collector leaves it out.
 	isSoleClaimant := !isReplay && t.claims.hasShortConnections() && len(held.claimants) == 1 && !held.isAwaited
 	isFollowed := user.isConfirmed || isSoleClaimant
-	if isFollowed && a.isFollowed(record.event, &record.packet) {
+	if isFollowed && a.isFollowed(&record.event, &record.packet) {
 		a.followHeldDelivery(t, record.event.peer, record, isReplay)
 	}
-	visit := newVisit(t, mark.Mark{Tag: t.tag, PacketID: user.visitNumber, HopIndex: user.claim.hopIndex})
+	visit := user.claim.makeVisit(user.visitNumber)
 	isUnconfirmed := !user.isConfirmed && record.event.isDelivery()
 	if isUnconfirmed {
 		visit.fields |= unconfirmedField
 	}
-	stored, isStored := a.appendRecord(visit, *record.event, record.counted, &record.packet)
+	stored, isStored := a.appendRecord(visit, record.event, record.counted, &record.packet)
 	if isUnconfirmed {
 		stored.packetID = user.claim.packetID
 		user.deliveries = append(user.deliveries, unconfirmedDelivery{recordIndex, stored, isStored, isFollowed})
@@ -291,7 +303,7 @@ func (a *Agent) logHeldRecord(held *heldVisit, user *claimant, recordIndex int, 
 func (a *Agent) confirmVisit(held *heldVisit, user *claimant) {
 	t := user.claim.trace
 	for _, delivery := range user.deliveries {
-		if record := &held.records[delivery.recordIndex]; !delivery.isFollowed && a.isFollowed(record.event, &record.packet) {
+		if record := &held.records[delivery.recordIndex]; !delivery.isFollowed && a.isFollowed(&record.event, &record.packet) {
 			a.followHeldDelivery(t, record.event.peer, record, true)
 			a.checkConnectionEnd(t, record.request.connection)
 		}

@@ -52,17 +52,23 @@ func (a *Agent) ReserveCompactMark(visit Visit, _ string, packet *Packet) bool {
 	defer a.unlock()
 	owner := uint64(visit.tag)
 	if visit.IsCompact() {
-		held := a.held.byID[uint64(visit.tag)]
-		if held == nil {
+		if s, found := a.held.findSeriesVisit(visit); s != nil {
+			owner = s.records[0].computeOwner(found.fingerprints[0])
+		} else if held := a.held.byID[uint64(visit.tag)]; held != nil {
+			owner = held.records[0].computeOwner(held.records[0].packet.Fingerprint)
+		} else {
 			return false
 		}
-		arrive := &held.records[0]
-		owner = mixBits(computeCompactKey(&arrive.packet, arrive.packet.Fingerprint), maphash.String(ownerSeed, arrive.event.peer))
 	}
 	if packet.FragmentOffset != 0 || packet.FragmentLength != 0 {
 		owner = mixBits(mixBits(owner, uint64(visit.tag)), uint64(visit.Mark().PacketID))
 	}
 	return !a.closed && a.reserveKey(computeCompactKey(packet, fingerprint), owner)
+}
+
+// computeOwner returns sentKey.owner for a packet with fingerprint that has arrived like r.
+func (r *heldRecord) computeOwner(fingerprint uint32) uint64 {
+	return mixBits(computeCompactKey(&r.packet, fingerprint), maphash.String(ownerSeed, r.event.peer))
 }
 
 func (a *Agent) reserveKey(key, owner uint64) bool {
@@ -92,14 +98,21 @@ func (a *Agent) rotateSentKeys() {
 	}
 }
 
-// arriveCompact holds the arrival of a packet with the compact mark. The result is unmarked if the agent cannot hold it.
+// arriveCompact counts packet for its flow and holds its arrival. The result is unmarked if the agent cannot hold it. packet
+// has no Fingerprinter.
 func (a *Agent) arriveCompact(arrival event, packet *Packet) Visit {
-	// The fingerprint is computed once, and without the mutex.
-	described := *packet
-	described.Fingerprint, described.Fingerprinter, packet = packet.getFingerprint(), nil, &described
+	arrival.hopLimit = packet.HopLimit
+	counted := a.countVisit(Visit{}, countingPoint{kind: pb.EventKind_arrive, peer: arrival.peer}, packet)
 	a.lockForHook()
 	defer a.unlock()
-	held := a.addHeldVisit(arrival.peer, packet)
+	if a.closed {
+		return Visit{}
+	}
+	now := a.now()
+	if s := a.findOrStartSeries(&arrival, counted, packet, now); s != nil {
+		return a.addSeriesVisit(s, &arrival, counted, packet, now)
+	}
+	held := a.addHeldVisit(arrival.peer, packet, now)
 	if held == nil {
 		return Visit{}
 	}
@@ -107,49 +120,60 @@ func (a *Agent) arriveCompact(arrival event, packet *Packet) Visit {
 	if !held.isClaimed() {
 		visit.fields |= unclaimedField
 	}
-	arrival.hopLimit = packet.HopLimit
-	a.holdRecord(held, arrival, a.countVisit(visit, countingPoint{kind: pb.EventKind_arrive, peer: arrival.peer}, packet), packet)
+	record := heldRecord{event: arrival, counted: counted, packet: *packet}
+	a.completeRecord(&record, held.isClaimed())
+	a.holdRecord(held, &record)
 	return visit
 }
 
-// holdOutcome adds a leave or a discard to the held visit.
+// holdOutcome adds a leave or a discard to the held visit. The fingerprint of a leave to a tunnel is resolved.
 func (a *Agent) holdOutcome(visit Visit, outcome event, counted flowCount, packet *Packet) {
-	held := a.held.byID[uint64(visit.tag)]
+	record := heldRecord{event: outcome, counted: counted, packet: *packet}
+	record.packet.Fingerprinter = nil
+	s, found := a.held.findSeriesVisit(visit)
+	if s != nil {
+		if a.completeRecord(&record, true); a.addSeriesOutcome(s, found, &record) {
+			return
+		}
+		// The end of the series must not free what record refers to.
+		record.retain()
+		defer a.releaseHeldRecord(&record)
+	}
+	held := a.findHeldVisit(visit)
 	if held == nil || len(held.records) == maxHeldRecordCount {
 		a.declareUnknownCompactOutcome(held, a.startTime, a.now())
 		return
 	}
-	a.holdRecord(held, outcome, counted, packet)
+	if s == nil {
+		a.completeRecord(&record, held.isClaimed())
+	}
+	a.holdRecord(held, &record)
 }
 
-// holdRecord adds a record to held, and to the traces that have claimed it.
-func (a *Agent) holdRecord(held *heldVisit, logged event, counted flowCount, packet *Packet) {
-	held.records = append(held.records, heldRecord{event: a.held.shareEvent(held.pair, &logged, len(held.records) > 0), counted: counted, packet: *packet})
-	record := &held.records[len(held.records)-1]
-	record.packet.Fingerprinter = nil
-	if logged.kind != pb.EventKind_error && !logged.isAtPort() {
-		record.packet.Fingerprint = packet.getFingerprint()
-	}
+// completeRecord gives record its flow counter and its request. The caller must retain those.
+func (a *Agent) completeRecord(record *heldRecord, isClaimed bool) {
 	// The counter must start with the visit and not with its claim. Packets that no trace claims get at most half of the counters.
-	mayCreateCounter := held.isClaimed() || a.flowCounters.entryCount < a.config.MaxFlowCounterCount/2
-	isCountable := a.config.HooksAllPackets && counted.point.kind != pb.EventKind_event_kind_unspecified
-	if isCountable && a.ensureFlowCounter(&record.counted, packet, mayCreateCounter) {
-		record.counted.counter.traceCount++
-	} else if a.config.Offload == nil {
+	mayCreateCounter := isClaimed || a.flowCounters.entryCount < a.config.MaxFlowCounterCount/2
+	isCountable := a.config.HooksAllPackets && record.counted.point.kind != pb.EventKind_event_kind_unspecified
+	if (!isCountable || !a.ensureFlowCounter(&record.counted, &record.packet, mayCreateCounter)) && a.config.Offload == nil {
 		record.counted = flowCount{}
 	}
-	if a.isFollowed(&logged, packet) {
-		record.request = a.describeRequest(a.findConnection(logged.peer, packet), logged.peer, packet)
-		a.watchUnclaimedDelivery(logged.peer, record)
+	if portName := record.event.peer; a.isFollowed(&record.event, &record.packet) {
+		record.request = a.describeRequest(a.findConnection(portName, &record.packet), portName, &record.packet)
+		a.watchUnclaimedDelivery(portName, record)
 	}
-	if c := record.request.connection; c != nil {
-		c.watchCount++
-	}
+}
+
+// holdRecord adds record to held, and to the traces that have claimed it.
+func (a *Agent) holdRecord(held *heldVisit, record *heldRecord) {
+	record.retain()
+	held.records = append(held.records, *record)
+	lastIndex := len(held.records) - 1
 	for index := range held.claimants {
-		a.logHeldRecord(held, &held.claimants[index], len(held.records)-1, false)
+		a.logHeldRecord(held, &held.claimants[index], lastIndex, false)
 	}
 	if record.packet.Time == 0 {
-		record.packet.Time = a.now()
+		held.records[lastIndex].packet.Time = a.now()
 	}
 }
 

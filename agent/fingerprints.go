@@ -112,6 +112,13 @@ func (p *Packet) getFingerprint() uint32 {
 	return p.Fingerprint
 }
 
+// resolveFingerprint returns p without a Fingerprinter, so that the fingerprint is computed once and without the mutex.
+func (p *Packet) resolveFingerprint() Packet {
+	resolved := *p
+	resolved.Fingerprint, resolved.Fingerprinter = p.getFingerprint(), nil
+	return resolved
+}
+
 // fingerprintRecord returns the fingerprint for a record of t, and starts the ring for the unmarked packets of its link.
 func (a *Agent) fingerprintRecord(t *trace, logged *event, packet *Packet) uint32 {
 	if !a.config.HasFingerprints || logged.kind == pb.EventKind_error || logged.isAtPort() {

@@ -47,8 +47,11 @@ func locatePacketFlow(packet *Packet) flowKey {
 // flowCounter is a counter that was learned from a marked packet. Its value is the packet count of its slot. It lasts
 // as long as any trace or held visit that has one of its values in a record.
 type flowCounter struct {
-	position   slotReference[flowCounter]
-	traceCount int
+	// series may be set for the arrivals from a tunnel. isIrregular is set once one has failed to take an outcome.
+	series      *visitSeries
+	isIrregular bool
+	traceCount  int
+	position    slotReference[flowCounter]
 	// locator is that of the counter's tuple.
 	locator  flowKey
 	discards discardCounts

@@ -19,8 +19,6 @@ const (
 	maxPeerVisitCount = maxHeldVisitCount / 4
 	// maxHeldRecordCount bounds the records of one visit, which has one for each copy of a flood.
 	maxHeldRecordCount = 1024
-	// maxSharedEventCount bounds heldVisits.events.
-	maxSharedEventCount = 4096
 )
 
 // heldVisits has the visits of packets that arrived with the compact mark, and the claims on them.
@@ -31,8 +29,10 @@ type heldVisits struct {
 	// Each visit is in one of the queues, which are ordered by heldVisit.queueTime.
 	claimedQueue, awaitedQueue, unclaimedQueue visitList
 	keyEntryCount                              int
-	// events has recent ones, which records share.
-	events map[event]*event
+	// series has nil for each of freeSeriesNumbers. seriesCapacity is the length of all their buffers.
+	series            []*visitSeries
+	freeSeriesNumbers []uint32
+	seriesCapacity    int
 	// lostOutcomeTime is when a hook last had an outcome for a visit that was no longer held.
 	lostOutcomeTime time.Duration
 	isSweepDue      bool
@@ -60,13 +60,12 @@ func makeAddressPair(tuple *flow.Tuple) addressPair {
 // heldPair is the part of a heldPeer for one addressPair.
 type heldPair struct {
 	visits visitList
-	// completeSince follows the latest visit that was removed.
+	series []*visitSeries
+	// completeSince follows the latest visit that was removed, apart from those of series.
 	completeSince time.Duration
 	// keys is nil until a trace names one. keyCompleteSince follows the latest removed visit that no entry of keys accounts for.
 	keys             map[uint32]*keyEntry
 	keyCompleteSince time.Duration
-	// recentEvents has the latest event of an arrive and of an outcome.
-	recentEvents [2]*event
 }
 
 // heldVisit is one passage of a packet with the compact mark.
@@ -86,9 +85,9 @@ type heldVisit struct {
 	unknownOutcome *unknownOutcome
 }
 
-// heldRecord has the arguments of appendRecord. It keeps the flow counter of counted and the connection of request alive.
+// heldRecord has the arguments of appendRecord.
 type heldRecord struct {
-	event   *event
+	event   event
 	counted flowCount
 	packet  Packet
 	request requestState
@@ -125,32 +124,10 @@ func (p *heldPeer) findOrAddPair(key addressPair) *heldPair {
 	return p.pairs[key]
 }
 
-// shareEvent returns a pointer to an equal of logged, an event of a visit of pair.
-func (h *heldVisits) shareEvent(pair *heldPair, logged *event, isOutcome bool) *event {
-	recent := &pair.recentEvents[0]
-	if isOutcome {
-		recent = &pair.recentEvents[1]
-	}
-	if *recent != nil && **recent == *logged {
-		return *recent
-	}
-	if *recent = h.events[*logged]; *recent == nil {
-		if h.events == nil || len(h.events) == maxSharedEventCount {
-			h.events = map[event]*event{}
-		}
-		*recent = new(*logged)
-		h.events[*logged] = *recent
-	}
-	return *recent
-}
-
 // addHeldVisit returns a visit without records for packet, with the traces that claim it. It returns nil if no claim matches
 // and peerName has too many recent such visits.
-func (a *Agent) addHeldVisit(peerName string, packet *Packet) *heldVisit {
-	if a.closed {
-		return nil
-	}
-	h, peer, now := &a.held, a.findOrAddHeldPeer(peerName), a.now()
+func (a *Agent) addHeldVisit(peerName string, packet *Packet, now time.Duration) *heldVisit {
+	h, peer := &a.held, a.findOrAddHeldPeer(peerName)
 	var buffer [maxMatchedGroupCount]*claimGroup
 	groups := peer.claims.appendGroups(buffer[:0], packet)
 	if len(groups) == 0 && peer.unclaimed.count >= maxPeerVisitCount && peer.unclaimed.first.queueTime > now-claimedRetention {
@@ -216,18 +193,38 @@ func (a *Agent) removeHeldVisit(removed *heldVisit) {
 		a.unindexVisit(removed)
 	}
 	for index := range removed.records {
-		if counter := removed.records[index].counted.counter; counter != nil {
-			a.releaseFlowCounter(counter)
-		}
-		if c := removed.records[index].request.connection; c != nil {
-			a.releaseConnection(c)
-		}
+		a.releaseHeldRecord(&removed.records[index])
+	}
+}
+
+// retain keeps the flow counter and the connection of r alive until releaseHeldRecord.
+func (r *heldRecord) retain() {
+	if counter := r.counted.counter; counter != nil {
+		counter.traceCount++
+	}
+	if c := r.request.connection; c != nil {
+		c.watchCount++
+	}
+}
+
+func (a *Agent) releaseHeldRecord(r *heldRecord) {
+	if counter := r.counted.counter; counter != nil {
+		a.releaseFlowCounter(counter)
+	}
+	if c := r.request.connection; c != nil {
+		a.releaseConnection(c)
 	}
 }
 
 // sweepHeldVisits removes the visits that have outlived their retention, and the entries that no longer say anything.
 func (a *Agent) sweepHeldVisits() {
 	h, now := &a.held, a.now()
+	for index := 0; index < len(h.series); index++ {
+		if s := h.series[index]; s != nil && (s.count == 0 || s.getVisit(s.count - 1).times[0] < now-claimedRetention) {
+			a.endSeries(s)
+		}
+		a.yield()
+	}
 	for h.claimedQueue.count > 0 && h.claimedQueue.first.queueTime < now-claimedRetention {
 		a.expireClaimedVisit()
 		a.yield()
@@ -245,7 +242,7 @@ func (a *Agent) sweepHeldVisits() {
 				a.removeUnusedKey(pair, key, now-removedKeyRetention)
 				a.yield()
 			}
-			if pair.visits.count == 0 && len(pair.keys) == 0 {
+			if pair.visits.count == 0 && len(pair.keys) == 0 && len(pair.series) == 0 {
 				if pair.keys = nil; pair.completeSince <= horizon {
 					delete(peer.pairs, addresses)
 				}

@@ -3,6 +3,7 @@ package agent
 import (
 	"math/bits"
 	"time"
+	"unique"
 
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/mark"
@@ -155,20 +156,22 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 	}
 	var visit Visit
 	if packet.HasCompactMark && a.config.HasCompactMarks {
-		visit = a.arriveCompact(makeArrival(peer, link, packet), packet)
-	}
-	a.keepFingerprints(tunnelEnd{peer: peer}, packet, visit.IsMarked())
-	if visit.IsMarked() {
-		a.keepClaimedArrival(peer, packet)
+		described := packet.resolveFingerprint()
+		visit = a.arriveCompact(makeArrival(peer, link, packet), &described)
+		if a.keepFingerprints(tunnelEnd{peer: peer}, &described, visit.IsMarked()); visit.IsMarked() {
+			a.keepClaimedArrival(peer, &described)
+		}
+	} else {
+		a.keepFingerprints(tunnelEnd{peer: peer}, packet, false)
+		if !a.flowCounters.isEmpty() {
+			a.countUnmarked(pb.EventKind_arrive, peer, packet)
+		}
 	}
 	if visit.isClaimed() {
 		a.countRequested(tunnelEnd{peer: peer}, packet, countedAsCompact)
 		return visit
 	}
 	a.countRequested(tunnelEnd{peer: peer}, packet, countedAsPacket)
-	if !visit.IsMarked() && !a.flowCounters.isEmpty() {
-		a.countUnmarked(pb.EventKind_arrive, peer, packet)
-	}
 	if !a.tunnelHopCounters.isEmpty() {
 		visit.counts = countEntry(&a.tunnelHopCounters, packet.Flow.Network, peer, packet).counts
 	}
@@ -255,6 +258,10 @@ func (a *Agent) handleLeave(visit Visit, peer string, link pb.Link, sentMark []b
 	}
 	departure := event{kind: pb.EventKind_leave, link: link, peer: peer, isFlooded: packet.IsFlooded && link != pb.Link_vm_port, isUnread: packet.IsUnread, concurrentCount: packet.ConcurrentCount}
 	if !departure.isAtPort() {
+		if a.config.HasFingerprints {
+			described := packet.resolveFingerprint()
+			packet = &described
+		}
 		parsed, err := mark.Parse(sentMark)
 		departure.hasCompactMark = sentMark == nil && a.isSentCompact(visit, packet) && packet.getFingerprint() != 0
 		if departure.hasCompactMark {
@@ -302,7 +309,7 @@ func (a *Agent) DiscardAtPort(visit Visit, portName string, drop *Drop, packet *
 		a.countFlowDiscard(portName, drop, packet)
 	}
 	if visit.IsLogged() {
-		a.logEvent(visit, event{kind: pb.EventKind_error, peer: portName, drop: *drop}, flowCount{}, packet)
+		a.logEvent(visit, event{kind: pb.EventKind_error, peer: portName, drop: unique.Make(*drop)}, flowCount{}, packet)
 	}
 }
 

@@ -37,7 +37,7 @@ func (a *Agent) DeclareUnknownOutcome(visit Visit, arrivalTime, lastTime time.Du
 	a.lock()
 	defer a.unlock()
 	if visit.IsCompact() {
-		a.declareUnknownCompactOutcome(a.held.byID[uint64(visit.tag)], arrivalTime, lastTime)
+		a.declareUnknownCompactOutcome(a.findHeldVisit(visit), arrivalTime, lastTime)
 		return
 	}
 	// A later epoch of the trace lacks the arrive.

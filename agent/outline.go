@@ -47,7 +47,7 @@ type denialCount struct {
 // add follows one record, and reports whether it has changed the result of isTotal.
 func (c *denialCount) add(logged *event, packetID mark.PacketID, isIrregular bool) bool {
 	wasTotal := c.isTotal()
-	isDenial := logged.kind == pb.EventKind_error && logged.drop.Reason == pb.DropReason_acl_deny
+	isDenial := logged.kind == pb.EventKind_error && logged.drop.Value().Reason == pb.DropReason_acl_deny
 	c.hasOtherOutcome = c.hasOtherOutcome || isIrregular || (logged.kind != pb.EventKind_arrive && !isDenial)
 	// The fragments and the duplicates of a packet have its ID.
 	if isDenial && (c.packetCount == 0 || packetID != c.lastPacketID) {

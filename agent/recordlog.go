@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"time"
+	"unique"
 	"unsafe"
 
 	"google.golang.org/protobuf/proto"
@@ -33,7 +34,8 @@ type event struct {
 	link                                       pb.Link
 	peer                                       string
 	outerHeader                                outerHeaderHandle
-	drop                                       Drop
+	// drop is set only for an error.
+	drop unique.Handle[Drop]
 }
 
 // gap is a pb.Gap. It lies before the stored record at position.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"time"
+	"unique"
 
 	"google.golang.org/protobuf/proto"
 
@@ -123,12 +124,12 @@ func decodeEvent(message *pb.Event) event {
 		concurrentCount: uint16(message.GetConcurrentCount()), isAddressed: message.GetIsAddressed(), outerHeader: decodeOuterHeader(message.GetOuterHeader()),
 		isOuterFragment: message.GetIsOuterFragment(), siblingCount: uint16(message.GetSiblingCount()),
 		isRouted: message.GetIsRouted(), fragmentOffset: uint16(message.GetFragmentOffset()), fragmentLength: uint16(message.GetFragmentLength()),
-		drop: Drop{
+		drop: unique.Make(Drop{
 			Reason: drop.GetReason(), Queue: drop.GetQueue(), MTU: drop.GetMtu(), IsRuleUnknown: drop.GetIsRuleUnknown(),
 			RuleID: drop.GetRuleId(), RuleGroup: drop.GetRuleGroup(), RuleText: drop.GetRuleText(),
 			RuleName: drop.GetRuleName(), IsDefaultDeny: drop.GetIsDefaultDeny(), AllowGroups: drop.GetAllowGroups(), Detail: drop.GetDetail(),
 			TunnelPeer: drop.GetTunnelPeer(),
-		},
+		}),
 	}
 }
 

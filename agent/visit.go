@@ -9,6 +9,8 @@ const (
 	flushField    = 1 << 25
 	// With compactField, Visit.tag is the ID of a held visit.
 	compactField = 1 << 26
+	// The bits of the packet ID and the hop index then have the number of its visitSeries, or 0.
+	seriesNumberMask = probeField - 1
 	// unclaimedField is set if no trace had claimed that visit when it began. Its mark may be false, so the counters of arrivals take it for unmarked.
 	unclaimedField = 1 << 27
 	// unconfirmedField is set for the record of a delivery that may be of another flow. Statuses do not list it.
