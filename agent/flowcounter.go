@@ -51,6 +51,8 @@ type flowCounter struct {
 	series      *visitSeries
 	isIrregular bool
 	traceCount  int
+	// outerHeader is that of the latest marked leave to a tunnel.
+	outerHeader outerHeaderHandle
 	position    slotReference[flowCounter]
 	// locator is that of the counter's tuple.
 	locator  flowKey

@@ -268,7 +268,7 @@ func (a *Agent) handleLeave(visit Visit, peer string, link pb.Link, sentMark []b
 			departure.hopLimit, departure.siblingCount = packet.HopLimit, packet.SiblingCount
 		}
 		departure.markMissing = !departure.hasCompactMark && (err != nil || parsed != visit.computeNextMark())
-		departure.isRouted, departure.outerHeader = !packet.IsFlooded && !packet.MayBeFlooded, internOuterHeader(packet.OuterHeader)
+		departure.isRouted = !packet.IsFlooded && !packet.MayBeFlooded
 	}
 	a.logEvent(visit, departure, counted, packet)
 }
@@ -327,6 +327,9 @@ func (a *Agent) CountReceiveDrops(count uint64) {
 func (a *Agent) logEvent(visit Visit, logged event, counted flowCount, packet *Packet) {
 	a.lockForHook()
 	defer a.unlock()
+	if logged.kind == pb.EventKind_leave && !logged.isAtPort() {
+		logged.outerHeader = counted.internOuterHeader(packet.OuterHeader)
+	}
 	if visit.IsCompact() {
 		a.holdOutcome(visit, logged, counted, packet)
 		return

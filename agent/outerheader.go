@@ -29,6 +29,17 @@ func internOuterHeader(header *OuterHeader) outerHeaderHandle {
 	return outerHeaderHandle{unique.Make(*header)}
 }
 
+// internOuterHeader spares most packets of a flow the search among the headers of all. The agent's mutex must be held.
+func (c *flowCount) internOuterHeader(header *OuterHeader) outerHeaderHandle {
+	if c.counter == nil || header == nil {
+		return internOuterHeader(header)
+	}
+	if recent := c.counter.outerHeader; !recent.isSet() || recent.handle.Value() != *header {
+		c.counter.outerHeader = internOuterHeader(header)
+	}
+	return c.counter.outerHeader
+}
+
 func (h outerHeaderHandle) isSet() bool { return h != outerHeaderHandle{} }
 
 // omitSourcePort requires isSet.
