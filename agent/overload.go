@@ -11,17 +11,19 @@ import (
 // divide the rates of the traces through it, before its receive queue is full. See journal/overloaded-switches.md.
 
 const (
-	// A receive queue shows a backlog from minBacklogShare of its capacity on, and a severe one from minSevereShare on.
-	minBacklogShare, minSevereShare = 0.125, 0.5
+	// A receive queue shows a backlog from minBacklogShare of its capacity on. Each doubling of that is a level.
+	minBacklogShare = 0.125
 	// So does a Packet.ReceiveDelay in which the switch logs minDelayedRecordCount records.
 	minDelayedRecordCount = 1024
-	// Below minLoadRecordRate records a second, marks are not the cause of a backlog, and fewer would only withhold its verdicts.
-	minLoadRecordRate = 500
+	// Below minLoadRecordRate records a second, marks take about 0.5% of a core, and fewer would only delay their verdicts.
+	minLoadRecordRate = 2000
 	// loadCheckInterval separates two checks while there is a backlog or a divisor.
 	loadCheckInterval = 50 * time.Millisecond
 	// A higher divisor takes effect within divisorSettlingTime. It is repeated every divisorRepeatInterval, for new sessions.
 	divisorSettlingTime, divisorRepeatInterval = 250 * time.Millisecond, time.Second
-	// A backlog that persists at minOmittingDivisor stops the fingerprints until there has been none for omissionTime.
+	// A busy collector may take maxResponseTime to apply a divisor. The records until then say nothing about the next one.
+	maxResponseTime = 5 * time.Second
+	// A severe backlog that persists at minOmittingDivisor stops the fingerprints until there has been none for omissionTime.
 	minOmittingDivisor, omissionTime = 16, time.Second
 	maxMarkRateDivisor               = 64
 	// The divisor is halved after a time without a backlog, which doubles whenever that brings the backlog back.
@@ -30,14 +32,19 @@ const (
 	overshootRecoveryTime = 500 * time.Millisecond
 )
 
-// backlogLevel is how full a receive queue has been.
+// backlogLevel is how full a receive queue has been. The divisor is at least 1 shifted left by it.
 type backlogLevel = int32
 
-const (
-	noBacklog backlogLevel = iota
-	moderateBacklog
-	severeBacklog
-)
+// A severeBacklog is half of a queue, or an overflow. Only that raises the divisor for as long as it lasts.
+const noBacklog, severeBacklog backlogLevel = 0, 3
+
+// computeBacklogLevel takes a backlog as a multiple of the least one.
+func computeBacklogLevel(multiple float64) (level backlogLevel) {
+	for ; multiple >= 1 && level < severeBacklog; multiple /= 2 {
+		level++
+	}
+	return level
+}
 
 // loadMonitor derives HopStatus.mark_rate_divisor.
 type loadMonitor struct {
@@ -58,18 +65,19 @@ type loadMonitor struct {
 	// The latest backlog began at insufficientExponent.
 	insufficientExponent int
 	omissionEndTime      time.Duration
+	// expectedRate is the records a second to which the latest rise will lead.
+	expectedRate float64
 }
 
 // NoteReceiveBacklog reports that share, from 0 to 1, of a queue that waits for the switch's CPU is in use. A datapath with
 // Config.ReportsBacklog calls it whenever a read leaves packets in such a queue, and with 1 when that overflows. It never waits.
 func (a *Agent) NoteReceiveBacklog(share float64) {
-	switch m := &a.load; {
-	case share >= minSevereShare:
-		m.level.Store(severeBacklog)
-	case share >= minBacklogShare:
-		m.level.CompareAndSwap(noBacklog, moderateBacklog)
-	default:
+	level := computeBacklogLevel(share / minBacklogShare)
+	if level == noBacklog {
 		return
+	}
+	for known := a.load.level.Load(); level > known && !a.load.level.CompareAndSwap(known, level); {
+		known = a.load.level.Load()
 	}
 	a.startLoadChecks()
 }
@@ -96,11 +104,9 @@ func (a *Agent) checkLoad() {
 	m, now := &a.load, a.now()
 	recordRate := float64(a.stats.RecordCount-m.recordCount) / max(now-m.checkTime, loadCheckInterval).Seconds()
 	level, delay := m.level.Swap(noBacklog), time.Duration(m.receiveDelay.Swap(0))
-	if m.checkTime, m.recordCount = now, a.stats.RecordCount; recordRate*delay.Seconds() >= minDelayedRecordCount {
-		level = max(level, moderateBacklog)
-	}
+	m.checkTime, m.recordCount, level = now, a.stats.RecordCount, max(level, computeBacklogLevel(recordRate*delay.Seconds()/minDelayedRecordCount))
 	previousExponent := m.divisorExponent
-	if level != noBacklog && 1<<previousExponent >= minOmittingDivisor {
+	if level == severeBacklog && 1<<previousExponent >= minOmittingDivisor {
 		m.omissionEndTime = now + omissionTime
 	}
 	m.omitsFingerprints.Store(now < m.omissionEndTime)
@@ -118,13 +124,26 @@ func (a *Agent) checkLoad() {
 }
 
 func (m *loadMonitor) adjustDivisor(now time.Duration, level backlogLevel, recordRate float64) {
+	isRaised := m.divisorExponent > 0 && !m.hasRecovered
+	if isRaised && now < m.changeTime+maxResponseTime {
+		recordRate = min(recordRate, m.expectedRate)
+	}
+	isRelapse := level != noBacklog && m.hasRecovered && now < m.changeTime+m.recoveryTime
+	neededExponent := int(level)
 	switch {
-	case level != noBacklog && recordRate >= minLoadRecordRate:
-		isRelapse := m.hasRecovered && now < m.changeTime+m.recoveryTime
-		if m.backlogTime = now; m.divisorExponent > 0 && !m.hasRecovered && now < m.changeTime+divisorSettlingTime {
-			return
-		}
-		if m.hasRecovered || m.divisorExponent == 0 {
+	case level == severeBacklog && (!isRaised || now >= m.changeTime+divisorSettlingTime):
+		neededExponent = max(neededExponent, m.divisorExponent+2)
+	case level == severeBacklog:
+		neededExponent = max(neededExponent, m.divisorExponent)
+	case isRelapse:
+		neededExponent = max(neededExponent, m.divisorExponent+1)
+	}
+	if neededExponent >= m.divisorExponent && 2*recordRate >= minLoadRecordRate {
+		m.backlogTime = now
+	}
+	switch {
+	case neededExponent > m.divisorExponent && recordRate >= minLoadRecordRate && 1<<m.divisorExponent < maxMarkRateDivisor:
+		if !isRaised {
 			m.insufficientExponent = m.divisorExponent
 		}
 		if isRelapse {
@@ -132,10 +151,10 @@ func (m *loadMonitor) adjustDivisor(now time.Duration, level backlogLevel, recor
 		} else if m.divisorExponent == 0 {
 			m.recoveryTime = minRecoveryTime
 		}
-		for step := int32(0); step < level && 1<<m.divisorExponent < maxMarkRateDivisor; step++ {
-			m.divisorExponent++
+		for m.divisorExponent < neededExponent && recordRate >= minLoadRecordRate && 1<<m.divisorExponent < maxMarkRateDivisor {
+			m.divisorExponent, recordRate = m.divisorExponent+1, recordRate/2
 		}
-		m.changeTime, m.hasRecovered = now, false
+		m.changeTime, m.hasRecovered, m.expectedRate = now, false, recordRate
 	case m.divisorExponent > 0 && now >= max(m.backlogTime, m.changeTime)+m.getRecoveryTime():
 		m.divisorExponent--
 		m.changeTime, m.hasRecovered = now, true

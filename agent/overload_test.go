@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"math/bits"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -37,13 +38,15 @@ func TestSwitchThatFallsBehindSlowsTheMarking(t *testing.T) {
 		disturb        func(f *fixture)
 		expected       []uint32
 	}{
-		"a backlog":                {2000, func(f *fixture) { f.NoteReceiveBacklog(0.2) }, []uint32{2, 4, 8}},
-		"a short queue":            {2000, func(f *fixture) { f.NoteReceiveBacklog(0.05) }, nil},
-		"drops":                    {2000, func(f *fixture) { f.CountReceiveDrops(1) }, []uint32{4, 16, 64}},
-		"drops without many marks": {100, func(f *fixture) { f.CountReceiveDrops(1) }, nil},
-		"a long receive delay": {2000, func(f *fixture) {
+		"a steady backlog":          {20000, func(f *fixture) { f.NoteReceiveBacklog(0.2) }, []uint32{2}},
+		"a longer one":              {20000, func(f *fixture) { f.NoteReceiveBacklog(0.3) }, []uint32{4}},
+		"a short queue":             {20000, func(f *fixture) { f.NoteReceiveBacklog(0.05) }, nil},
+		"drops":                     {100000, func(f *fixture) { f.CountReceiveDrops(1) }, []uint32{8, 32, 64}},
+		"drops and late collectors": {6000, func(f *fixture) { f.CountReceiveDrops(1) }, []uint32{4}},
+		"drops without many marks":  {100, func(f *fixture) { f.CountReceiveDrops(1) }, nil},
+		"a long receive delay": {20000, func(f *fixture) {
 			f.ArriveFromTunnel("peer", pb.Link_geneve, nil, &agent.Packet{Flow: testPacket.Flow, ReceiveDelay: time.Second})
-		}, []uint32{2, 4, 8}},
+		}, []uint32{8, 16}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -51,7 +54,7 @@ func TestSwitchThatFallsBehindSlowsTheMarking(t *testing.T) {
 				if divisors := f.listDivisors(700*time.Millisecond, test.marksPerSecond, func() { test.disturb(f) }); !slices.Equal(divisors, test.expected) {
 					t.Errorf("divisors = %v, expected %v", divisors, test.expected)
 				}
-				if later := f.listDivisors(20*time.Second, 100, func() {}); len(test.expected) > 0 && (len(later) < 3 || later[len(later)-1] != 1) {
+				if later := f.listDivisors(20*time.Second, 100, func() {}); len(test.expected) > 0 && (len(later) < bits.Len32(slices.Max(test.expected))-1 || later[len(later)-1] != 1) {
 					t.Errorf("divisors after the backlog = %v, expected a return to 1 in steps", later)
 				}
 			})
@@ -59,11 +62,20 @@ func TestSwitchThatFallsBehindSlowsTheMarking(t *testing.T) {
 	}
 }
 
+func TestDivisorRisesAgainWhileMarksKeepOverflowingTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newCompactFixture(t)
+		if divisors := f.listDivisors(12*time.Second, 6000, func() { f.CountReceiveDrops(1) }); !slices.Equal(divisors, []uint32{4, 16, 64}) {
+			t.Errorf("divisors = %v, expected [4 16 64]", divisors)
+		}
+	})
+}
+
 func TestPersistentBacklogStopsTheFingerprintsAndSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newCompactFixture(t)
 		f.startRing()
-		f.listDivisors(time.Second, 2000, func() { f.CountReceiveDrops(1) })
+		f.listDivisors(time.Second, 20000, func() { f.CountReceiveDrops(1) })
 		f.receiveUnmarked(makeFingerprinted(10))
 		f.advance(5 * time.Second)
 		f.receiveUnmarked(makeFingerprinted(10))
@@ -78,8 +90,8 @@ func TestDropsOutsideTheReportedQueuesSlowNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, agent.Config{ReportsBacklog: true}, &fakeDatapath{})
 		f.advance(time.Second)
-		if divisors := f.listDivisors(time.Second, 2000, func() { f.CountReceiveDrops(1) }); len(divisors) > 0 || f.Stats().RecordCount < 2000 {
-			t.Errorf("divisors = %v after %d records, expected none after 2000", divisors, f.Stats().RecordCount)
+		if divisors := f.listDivisors(time.Second, 20000, func() { f.CountReceiveDrops(1) }); len(divisors) > 0 || f.Stats().RecordCount < 20000 {
+			t.Errorf("divisors = %v after %d records, expected none after 20000", divisors, f.Stats().RecordCount)
 		}
 	})
 }
