@@ -11,3 +11,6 @@
 **Test.** `trial/lost-flows-list-closed-connections`.
 
 **Cost.** A lasting connection with a single mark is not listed.
+
+**A second cause,** found by repeating the reproducer. The guest draws its ports at random, so two of 138 queries share one in about 3 of 10 runs, and they could pass for one lasting connection.
+If nine tenths of the connections are short, the longest pause between a connection's marks now does not count. Among such connections, a lasting one needs three marks. `TestReusedPortIsNoLastingConnection` failed before.

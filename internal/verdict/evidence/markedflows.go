@@ -18,27 +18,54 @@ type markedFlow struct {
 	selector         flow.Selector
 	packetIDs        []int
 	undeliveredCount int
-	// isConnection is set if selector has the client's port. marked is when its packets were marked, on the collector's clock.
+	// isConnection is set if selector has the client's port. markTimes are on the collector's clock, in ascending order.
 	isConnection bool
-	marked       markedPeriod
+	markTimes    []int64
 }
 
 type markedPeriod struct{ start, end int64 }
 
-// minLastingDivisor: the marks of a connection that may outlast the trace span at least one in so many parts of the sample.
-const minLastingDivisor = 10
+const (
+	// minLastingDivisor: the marks of a connection that may outlast the trace span at least one in so many parts of the sample.
+	minLastingDivisor = 10
+	// reusedPortDivisor: up to one in so many ports of short connections may be drawn twice during a sample.
+	reusedPortDivisor = 10
+)
+
+// hasEnded reports whether f has had no mark for longer than it had marks, or had marks only briefly. omittedPause is not time with marks.
+func (f *markedFlow) hasEnded(sample markedPeriod, omittedPause int64) bool {
+	end := f.markTimes[len(f.markTimes)-1]
+	return end-f.markTimes[0]-omittedPause < max(sample.end-end, (sample.end-sample.start)/minLastingDivisor)
+}
+
+func (f *markedFlow) findLongestPause() (pause int64) {
+	for index := 1; index < len(f.markTimes); index++ {
+		pause = max(pause, f.markTimes[index]-f.markTimes[index-1])
+	}
+	return pause
+}
 
 // omitEndedConnections returns flows without the connections that a new trace would probably not find, unless one has most of
-// the undelivered packets. A connection has ended if it has had no mark for longer than it had marks.
+// the undelivered packets. Two short connections with one port look like a lasting one, so among mostly short connections
+// the longest pause of each does not count.
 func omitEndedConnections(flows []markedFlow) []markedFlow {
-	sample, undeliveredCount := markedPeriod{math.MaxInt64, math.MinInt64}, 0
+	sample, undeliveredCount, lastingCount := markedPeriod{math.MaxInt64, math.MinInt64}, 0, 0
 	for _, marked := range flows {
-		sample, undeliveredCount = markedPeriod{min(sample.start, marked.marked.start), max(sample.end, marked.marked.end)}, undeliveredCount+marked.undeliveredCount
+		sample = markedPeriod{min(sample.start, marked.markTimes[0]), max(sample.end, marked.markTimes[len(marked.markTimes)-1])}
+		undeliveredCount += marked.undeliveredCount
 	}
+	for _, marked := range flows {
+		if !marked.hasEnded(sample, 0) {
+			lastingCount++
+		}
+	}
+	mayReusePorts := reusedPortDivisor*lastingCount <= len(flows)
 	return slices.DeleteFunc(flows, func(marked markedFlow) bool {
-		duration := marked.marked.end - marked.marked.start
-		hasEnded := duration < max(sample.end-marked.marked.end, (sample.end-sample.start)/minLastingDivisor)
-		return marked.isConnection && hasEnded && 2*marked.undeliveredCount <= undeliveredCount
+		var omittedPause int64
+		if mayReusePorts {
+			omittedPause = marked.findLongestPause()
+		}
+		return marked.isConnection && marked.hasEnded(sample, omittedPause) && 2*marked.undeliveredCount <= undeliveredCount
 	})
 }
 
@@ -93,14 +120,16 @@ func (s *summarizer) groupByFlow() (flows []markedFlow) {
 		selector := narrowWildcard(wildcards[wildcardIndex], tuple)
 		index, found := flowIndexes[selector]
 		if !found {
-			added := markedFlow{selector: selector, isConnection: selector.SourcePort != 0 && selector.DestinationPort != 0, marked: markedPeriod{math.MaxInt64, math.MinInt64}}
+			added := markedFlow{selector: selector, isConnection: selector.SourcePort != 0 && selector.DestinationPort != 0}
 			index, flowIndexes[selector], flows = len(flows), len(flows), append(flows, added)
 		}
-		markTime := s.getClock(first).Earliest(first.time)
-		flows[index].marked = markedPeriod{min(flows[index].marked.start, markTime), max(flows[index].marked.end, markTime)}
+		flows[index].markTimes = append(flows[index].markTimes, s.getClock(first).Earliest(first.time))
 		if flows[index].packetIDs = append(flows[index].packetIDs, packetID); !s.hasDelivery(packetID) {
 			flows[index].undeliveredCount++
 		}
+	}
+	for _, marked := range flows {
+		slices.Sort(marked.markTimes)
 	}
 	return flows
 }
