@@ -33,8 +33,10 @@ type samplerGroup struct {
 	demand groupDemand
 
 	// mutex guards the fields below and each member's contender. It is taken after the agent's mutex. An unmarked packet
-	// only tries to take it.
+	// only tries to take it, unless awaitsFirstMark is set.
 	mutex sync.Mutex
+	// awaitsFirstMark is set while the contender whose turn it is has no mark yet, so that the next packet is chosen.
+	awaitsFirstMark atomic.Bool
 	// interval scales model. It is that of the sampler that was last ready, or a shorter one.
 	interval time.Duration
 	// wakeTime is at most the earliest slot time in sleeping.
@@ -124,7 +126,12 @@ func (h *contenderHeap) Pop() any {
 // be marked. slotTime ranks the sampler whose turn it is. rivalCount samplers of other groups match the packet too.
 func (g *samplerGroup) offerPacket(now time.Duration, matchedCount uint64, rivalCount uint32) (slotTime time.Duration, isChosen bool) {
 	if !g.mutex.TryLock() {
-		return 0, false
+		if !g.awaitsFirstMark.Load() {
+			return 0, false
+		}
+		// No flow counter covers the packets before the first mark, and the status of the first delivery takes the mutex just
+		// when its reply enters. A chosen packet waits for the agent's mutex anyway.
+		g.mutex.Lock()
 	}
 	defer g.mutex.Unlock()
 	if g.slot == nil {
@@ -154,6 +161,7 @@ func (g *samplerGroup) offerPacket(now time.Duration, matchedCount uint64, rival
 func (g *samplerGroup) choosePacket(now time.Duration, position uint32) (slotTime time.Duration, isChosen bool) {
 	if now >= g.wakeTime {
 		g.wakeContenders(now)
+		g.updateAwaitsFirstMark()
 	}
 	if position == 0 {
 		g.plan = burstPlan{burstSize: g.model.predictedSize}
@@ -191,6 +199,10 @@ func (g *samplerGroup) wakeContenders(now time.Duration) {
 		}
 		g.makeReady(heap.Pop(&g.sleeping).(*contender))
 	}
+}
+
+func (g *samplerGroup) updateAwaitsFirstMark() {
+	g.awaitsFirstMark.Store(len(g.ready) > 0 && g.ready[0].isFirst)
 }
 
 func (g *samplerGroup) makeReady(woken *contender) {
@@ -293,6 +305,7 @@ func (g *samplerGroup) updateContender(c *contender, s *sampler, canMark, isFirs
 		heap.Push(&g.sleeping, c)
 		g.wakeTime = min(g.wakeTime, c.slotTime)
 	}
+	g.updateAwaitsFirstMark()
 	// An unmarked packet that wakes samplers must not allocate.
 	if contenderCount := len(g.ready) + len(g.sleeping); cap(g.ready) < contenderCount {
 		g.ready = append(make(contenderHeap, 0, 2*contenderCount), g.ready...)

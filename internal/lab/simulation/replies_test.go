@@ -186,3 +186,14 @@ func TestFirstMarkOfASmallSampleDoesNotWithholdNoLoss(t *testing.T) {
 		}
 	}
 }
+
+// Without hints, the sampler of the replies opens after the first of them. Every request has a mark, so the verdict is about each packet.
+func TestMissedFirstReplyOfAShortFlowWithholdsNoLoss(t *testing.T) {
+	for _, end := range []string{"19s", "60s"} {
+		script := "\nflow protocol=icmp packets_per_second=1 reply start=15s end=" + end + "\n stage switch_ids=a\n stage switch_ids=b\n stage switch_ids=c\n" + defaultTraceLine +
+			"network-fault kind=drop switch_id=b id=drop flows=2147483649 reason=no_neighbor end=16s\n"
+		if matchCount := countVerdicts(t, script, "reply_reason=sample_incomplete", 5); matchCount < 5 {
+			t.Errorf("end %s: %d of 5 verdicts are sample_incomplete for the replies, expected all", end, matchCount)
+		}
+	}
+}

@@ -164,8 +164,13 @@ func describeSampleRestart(result *pb.DirectionResult) string {
 func (w wording) describeFirstReplies(result *pb.DirectionResult) string {
 	const minDelay = 100 * time.Millisecond
 	forward := findDirection(w.trace.GetVerdict(), pb.Direction_forward)
+	replyCount := result.GetMatchedCount()
+	if w.applies(fact.SingleMissedReply) {
+		// A sampler also matches the replies that precede its first mark.
+		replyCount = uint64(result.GetDeliveredCount())
+	}
 	if result.GetDirection() != pb.Direction_reply || forward.GetMatchedCount() != uint64(forward.GetMarkedCount()) ||
-		result.GetMatchedCount() >= uint64(forward.GetDeliveredCount()) || forward.GetSamplePeriod() == nil ||
+		replyCount >= uint64(forward.GetDeliveredCount()) || forward.GetSamplePeriod() == nil ||
 		result.GetSamplePeriod().GetStart().AsDuration() < forward.GetSamplePeriod().GetStart().AsDuration()+minDelay {
 		return ""
 	}

@@ -125,6 +125,8 @@ const (
 	OverdueCounts
 	// RepliesByOrigin: Replies that an origin has counted are not from an unknown backend.
 	RepliesByOrigin
+	// SingleMissedReply: One reply that precedes the first mark of a short flow's replies withholds no_loss.
+	SingleMissedReply
 )
 
 // formatRanges has the first and the last format of each rule.
@@ -185,6 +187,7 @@ var formatRanges = [...]struct{ first, last uint32 }{
 	OverdueCounts:     {6, FormatVersion},
 	RepliesByOrigin:   {6, FormatVersion},
 	SingleCountedLoss: {6, FormatVersion},
+	SingleMissedReply: {6, FormatVersion},
 }
 
 // AppliesTo reports whether evidence with formatVersion is judged with r.

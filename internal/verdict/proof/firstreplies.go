@@ -23,11 +23,19 @@ var firstRepliesCovered = premise[directionQuestion]{"FirstRepliesCovered", pb.I
 		return fact.Result{}
 	}
 	missedCount, totalCount := q.estimateMissedReplies()
-	if isCovered(missedCount, totalCount, q.sample.CountPackets(pb.Fate_delivered)) {
+	if isCovered(missedCount, totalCount, q.sample.CountPackets(pb.Fate_delivered)) && !q.needsEveryReply(missedCount, totalCount) {
 		return fact.Result{}
 	}
 	return failUncovered(q.sample.findMarker().Hop, fmt.Sprintf("%.0f%% may have passed before they could be marked", max(1, 100*missedCount/totalCount)))
 }}
+
+// needsEveryReply reports whether missedCount of totalCount replies withhold no_loss however few they are. If every request has a
+// mark, no_loss is a statement about each packet and not about a sample. No count covers the replies before their first mark.
+func (q *directionQuestion) needsEveryReply(missedCount, totalCount float64) bool {
+	forward := &q.Samples[0]
+	return q.Applies(fact.SingleMissedReply) && missedCount > 0 &&
+		(forward.MatchedCount <= uint64(forward.MarkedCount) || missedCount > maxUncoveredShare*totalCount)
+}
 
 func (a *Analysis) hasBegunDuringTrace() bool {
 	sample := &a.Samples[0]
