@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
@@ -21,23 +22,59 @@ func TestAgentThatRestartsAsTheTraceEndsIsNotCalledUnreachable(t *testing.T) {
 	}
 }
 
-func TestRestartBeforeTheTraceIsTheReasonForDoubtfulArrivals(t *testing.T) {
-	for _, restart := range []string{
-		"kind=restart_agent start=95s keeps_records", "kind=stop_switch start=20s end=95s",
-		"kind=restart_agent start=95s keeps_records\ntracer-fault id=receiver switches=c kind=restart_agent start=97s keeps_records",
-	} {
-		result, _ := runScript(t, `settings seed=1 arm_ahead
+// formatRestartScript returns a trace that begins at 100 s, over three links with the compact mark. That from slowSenderID takes 300 ms.
+func formatRestartScript(packetCap int, slowSenderID, restart string) string {
+	return fmt.Sprintf(`settings seed=1 arm_ahead
 flow packets_per_second=20
  stage switch_ids=a link=vxlan
  stage switch_ids=b link=vxlan
  stage switch_ids=r link=vxlan
  stage switch_ids=c
-trace tag=1 submit_time=100s packet_cap=60 marks_per_second=10 window=1m deadline=5m hint_switch_ids=c
+trace tag=1 submit_time=100s packet_cap=%d marks_per_second=10 window=1m deadline=5m hint_switch_ids=c
 trace tag=2 submit_time=5s packet_cap=10 marks_per_second=10 window=1m deadline=5m hint_switch_ids=c
-network-fault id=slow kind=delay switch_id=r on_link delay=300ms
-tracer-fault id=restart switches=a `+restart+"\n")
+network-fault id=slow kind=delay switch_id=%s on_link delay=300ms
+tracer-fault id=restart switches=a %s
+`, packetCap, slowSenderID, restart)
+}
+
+var restartsBeforeTheTrace = []string{
+	"kind=restart_agent start=98s keeps_records", "kind=stop_switch start=20s end=98s",
+	"kind=restart_agent start=98s keeps_records\ntracer-fault id=receiver switches=c kind=restart_agent start=99s keeps_records",
+}
+
+func TestRestartBeforeTheTraceIsTheReasonForDoubtfulArrivals(t *testing.T) {
+	for _, restart := range restartsBeforeTheTrace {
+		result, _ := runScript(t, formatRestartScript(20, "a", restart))
 		if cause := result.GetDirections()[0].GetCause(); cause.GetReason() != pb.InconclusiveReason_hop_restarted || cause.GetSwitchId() != "a" {
 			t.Errorf("%s: cause = %v, expected hop_restarted at a", restart, cause)
 		}
 	}
+}
+
+// The later hops have had no equal packet, so none can be on the links that they send on.
+func TestRestartPutsNoArrivalOnALaterLinkInDoubt(t *testing.T) {
+	for _, restart := range restartsBeforeTheTrace {
+		for _, slowSenderID := range []string{"b", "r"} {
+			result, _ := runScript(t, formatRestartScript(60, slowSenderID, restart))
+			if deliveredCount := result.GetDirections()[0].GetDeliveredCount(); result.GetOutcome() != pb.Outcome_no_loss || deliveredCount != 60 {
+				t.Errorf("%s, slow link from %s: outcome = %s with %d deliveries, expected no_loss with 60", restart, slowSenderID, result.GetOutcome(), deliveredCount)
+			}
+		}
+	}
+}
+
+// Trace 2 marks packets before the restart of a, and the link from b delays them. Trace 1 marks their retransmissions, which that link drops.
+func TestPacketFromBeforeARestartIsNotAttributedOnALaterLink(t *testing.T) {
+	expectNoFailures(t, `settings arm_ahead
+flow packets_per_second=10 start=9s end=10s
+ stage switch_ids=a link=vxlan
+ stage switch_ids=b link=vxlan
+ stage switch_ids=c
+trace tag=2 submit_time=5s packet_cap=10 marks_per_second=30 window=10s deadline=1m hint_switch_ids=b,c
+trace tag=1 submit_time=10.5s packet_cap=20 marks_per_second=30 window=10s deadline=1m hint_switch_ids=b,c
+network-fault id=retransmit kind=retransmit switch_id=a delay=3s
+network-fault id=slow kind=delay switch_id=b on_link delay=3500ms end=11s
+network-fault id=drop kind=drop switch_id=b on_link start=11s
+tracer-fault id=restart switches=a kind=restart_agent start=10.2s keeps_records
+`, 1, 5)
 }

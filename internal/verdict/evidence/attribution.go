@@ -249,14 +249,21 @@ func (m visitMatches) findDoubt(leave timedRecord) (doubt unattributedArrivals) 
 // The visit of match.leave must be resolved.
 func (l *Log) mayBeForeign(match *visitMatch, matches visitMatches) bool {
 	sender, sendTime := match.leave.epoch, fact.DistantPast
-	if previous := matches.byID[match.leave.getVisitID()]; previous != nil && previous.link != nil {
-		sendTime = previous.foreignEndTime
-	}
+	isLate, maxDelay := !isPrompt(match.leave.timeRange, match.arrival), matches.maxDelay+min(match.arrival.maxReceiveDelay, maxJoinLag)
 	if l.hasPredecessor(sender) {
-		sendTime = max(sendTime, sender.clock.Latest(sender.facts.GetAgentStartTime()))
+		sendTime = sender.clock.Latest(sender.facts.GetAgentStartTime())
 	}
-	match.foreignEndTime = sendTime + matches.maxDelay + min(match.arrival.maxReceiveDelay, maxJoinLag)
-	if isPrompt(match.leave.timeRange, match.arrival) {
+	if previous := matches.byID[match.leave.getVisitID()]; previous != nil && previous.link != nil {
+		forwardTime, minSendTime := previous.foreignEndTime, match.arrival.start-maxDelay
+		if isLate && sendTime < minSendTime && minSendTime <= forwardTime {
+			var isAwaited bool
+			if forwardTime, isAwaited = l.findForeignSendTime(previous, minSendTime, match.arrival.end); isAwaited {
+				match.doubt.sender = sender
+			}
+		}
+		sendTime = max(sendTime, forwardTime)
+	}
+	if match.foreignEndTime = sendTime + maxDelay; !isLate {
 		return false
 	}
 	// The hop between has lost the records that would show which packet it sent, and may have had an equal one from another switch.

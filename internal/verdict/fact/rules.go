@@ -127,6 +127,8 @@ const (
 	RepliesByOrigin
 	// SingleMissedReply: One reply that precedes the first mark of a short flow's replies withholds no_loss.
 	SingleMissedReply
+	// EarlierClaims: A hop behind a restarted one may have records of equal packets from before the trace.
+	EarlierClaims
 )
 
 // formatRanges has the first and the last format of each rule.
@@ -188,6 +190,7 @@ var formatRanges = [...]struct{ first, last uint32 }{
 	RepliesByOrigin:   {6, FormatVersion},
 	SingleCountedLoss: {6, FormatVersion},
 	SingleMissedReply: {6, FormatVersion},
+	EarlierClaims:     {6, FormatVersion},
 }
 
 // AppliesTo reports whether evidence with formatVersion is judged with r.

@@ -32,9 +32,6 @@ func NewSet(evidence *pb.Evidence) *Set {
 		epoch := &s.Epochs[index]
 		*epoch = Epoch{EpochEvidence: reported, Hop: s.GetHop(reported.GetSwitchId()), Clock: NewClock(reported.GetClockSamples(), evidence.GetClockErrorPpm())}
 		epoch.Hop.Epochs = append(epoch.Hop.Epochs, epoch)
-		if reported.FirstRecordTime != nil {
-			runningTime = min(runningTime, epoch.Clock.Latest(reported.GetFirstRecordTime()))
-		}
 		for _, sample := range reported.GetClockSamples() {
 			runningTime = min(runningTime, sample.GetRequestTime())
 		}
@@ -42,6 +39,7 @@ func NewSet(evidence *pb.Evidence) *Set {
 	for _, grant := range evidence.GetGrants() {
 		s.addGrantedEpoch(grant)
 	}
+	runningTime = min(runningTime, s.findFirstRecordTime())
 	for _, outage := range evidence.GetTracerOutages() {
 		s.outages = append(s.outages, &Fact{Kind: TracerDown, Valid: Interval{NewCollectorTime(outage.GetStart()), NewCollectorTime(outage.GetEnd())}})
 	}
@@ -57,6 +55,21 @@ func NewSet(evidence *pb.Evidence) *Set {
 		s.GetHop(link.GetToSwitchId()).add(Fact{Kind: SlowLink, PeerID: link.GetFromSwitchId(), Valid: Always, Duration: link.GetTransitTime()})
 	}
 	return s
+}
+
+// findFirstRecordTime returns a time by which the trace had marked a packet, or DistantFuture. A claim may give a later hop the
+// earlier record of an equal packet of another trace, so that counts only if the first hop's records have no date.
+func (s *Set) findFirstRecordTime() int64 {
+	grants, firstTime := s.Evidence.GetGrants(), DistantFuture
+	isDated := func(epoch *Epoch) bool { return epoch.FirstRecordTime != nil && epoch.Clock.IsKnown() }
+	needsGrant := s.Applies(EarlierClaims) && len(grants) > 0 && isDated(s.GetGrantedEpoch(grants[0]))
+	for index := range s.Epochs {
+		epoch := &s.Epochs[index]
+		if epoch.FirstRecordTime != nil && (!needsGrant || slices.ContainsFunc(grants, func(grant *pb.Grant) bool { return grant.GetEpoch() == epoch.GetEpoch() })) {
+			firstTime = min(firstTime, epoch.Clock.Latest(epoch.GetFirstRecordTime()))
+		}
+	}
+	return firstTime
 }
 
 // GetHop returns the switch with switchID. One that the collector has not heard from counts as arming.
