@@ -55,7 +55,7 @@ func TestRepliesThatPassBeforeTheyCanBeMarkedWithholdNoLoss(t *testing.T) {
 		"slow arming, more than the cap": {exchange{requestCount: 250, armingDelay: 5 * time.Second, deniedCount: 20}, pb.Outcome_inconclusive},
 		"late delivery record":           {exchange{requestCount: 20, deliveryDelay: 700 * time.Millisecond, deniedCount: 3}, pb.Outcome_inconclusive},
 		"prompt origin":                  {exchange{requestCount: 20, deniedCount: 3}, pb.Outcome_denied},
-		"prompt origin, no denial":       {exchange{requestCount: 20}, pb.Outcome_no_loss},
+		"prompt origin, one missed":      {exchange{requestCount: 20}, pb.Outcome_inconclusive},
 		"predicted origin, no denial":    {exchange{requestCount: 20, isPredicted: true, armingDelay: time.Second, deliveryDelay: 100 * time.Millisecond}, pb.Outcome_no_loss},
 		"predicted origin, slow arming": {
 			exchange{requestCount: 20, isPredicted: true, armingDelay: 600 * time.Millisecond, deliveryDelay: 150 * time.Millisecond, deniedCount: 3}, pb.Outcome_denied,

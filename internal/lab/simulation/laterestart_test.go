@@ -78,3 +78,12 @@ network-fault id=drop kind=drop switch_id=b on_link start=11s
 tracer-fault id=restart switches=a kind=restart_agent start=10.2s keeps_records
 `, 1, 5)
 }
+
+// A record gives a wait of 17 s only as one of up to 33 s, which reaches back to the restart.
+func TestLongWaitAndNotAnEarlyRestartIsTheReasonForDoubtfulArrivals(t *testing.T) {
+	script := formatRestartScript(20, "r", "kind=restart_agent start=90s keeps_records") + "tracer-fault id=stall switches=b kind=stall_datapath start=100s end=119s\n"
+	result, _ := runScript(t, script)
+	if cause := result.GetDirections()[0].GetCause(); cause.GetReason() != pb.InconclusiveReason_hop_stalled || cause.GetSwitchId() != "b" {
+		t.Errorf("cause = %v, expected hop_stalled at b", cause)
+	}
+}

@@ -18,6 +18,8 @@ const (
 	maxPromptTransit = int64(100 * time.Millisecond)
 	// clockMargin allows for a coarse clock at the collector.
 	clockMargin = int64(20 * time.Millisecond)
+	// A wait of minLongWait in a receive queue is a stall of that hop.
+	minLongWait = int64(time.Second)
 )
 
 // visitID identifies a joined visit.
@@ -49,7 +51,7 @@ type unattributedArrivals struct {
 	// A watermark of sender from dueTime on may attribute some. sender is nil if none can.
 	sender  *Epoch
 	dueTime int64
-	// hasWaitedLong is set if one has joined no leave, and may have been in its receive queue for over maxJoinLead.
+	// hasWaitedLong is set if one may have been in its receive queue for so long that it can be of another trace.
 	hasWaitedLong bool
 	// followsRestart is set if one may have been marked for another trace, before or after the restart of an earlier hop's agent.
 	followsRestart bool
@@ -60,6 +62,7 @@ type unattributedArrivals struct {
 func (u *unattributedArrivals) merge(other unattributedArrivals) {
 	u.sender, u.dueTime = cmp.Or(other.sender, u.sender), max(u.dueTime, other.dueTime)
 	u.followsRestart, u.hasSurplus = u.followsRestart || other.followsRestart, u.hasSurplus || other.hasSurplus
+	u.hasWaitedLong = u.hasWaitedLong || other.hasWaitedLong
 }
 
 // awaitSender reports whether the watermark of sender precedes dueTime, and then notes that in u.
@@ -270,7 +273,10 @@ func (l *Log) mayBeForeign(match *visitMatch, matches visitMatches) bool {
 	if match.hopCount > 1 && match.arrival.start > match.leave.end+clockMargin {
 		return true
 	}
-	if match.doubt.followsRestart = match.arrival.start <= match.foreignEndTime; match.doubt.followsRestart {
+	if match.arrival.start <= match.foreignEndTime {
+		// The restart may be long past, and only the uncertainty of a long wait in the receiver reaches back to it.
+		match.doubt.hasWaitedLong = match.arrival.minReceiveDelay >= minLongWait && match.arrival.start-match.arrival.minReceiveDelay > sendTime+matches.maxDelay
+		match.doubt.followsRestart = !match.doubt.hasWaitedLong
 		return true
 	}
 	unknown := l.findFirstUnknownLeave(match.link, matches)
