@@ -2,8 +2,11 @@ package engine
 
 import (
 	"container/list"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 // A dormant trace only waits for switches that no collector reaches. It loads no switch, so it does not count against the
@@ -30,9 +33,18 @@ type dormancy struct {
 	entry             *list.Element
 }
 
+// hasFailedOrigins reports whether trace is of class batch and cannot mark a packet, because all its origins are in failed zones.
+// It is then dormant from its start, for which it needs no room. The tracer knows that only after its own dial has timed out.
+func (e *Engine) hasFailedOrigins(trace *assignedTrace) bool {
+	origins := trace.plan.GetOrigins()
+	return trace.plan.GetIsBatch() && len(origins) > 0 && len(trace.state.GetGrants())+len(trace.state.GetAddedOrigins()) == 0 &&
+		!slices.ContainsFunc(origins, func(origin *pb.Origin) bool { return !e.reachability.isInFailedZone(origin.GetSwitchId()) })
+}
+
+// setDormant takes whether the tracer is dormant.
 func (d *driver) setDormant(isDormant bool) {
 	all := &d.engine.dormant
-	if isDormant == d.dormancy.isDormant {
+	if isDormant = isDormant || d.isRunning && d.engine.hasFailedOrigins(d.trace); isDormant == d.dormancy.isDormant {
 		return
 	}
 	change := -1

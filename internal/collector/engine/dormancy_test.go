@@ -53,3 +53,25 @@ func TestOnlyTheExcessOfDormantBatchTracesIsShed(t *testing.T) {
 		t.Errorf("the traces %v have ended after an outage of 20 s, expected the %d oldest of class batch", tags, excessCount)
 	}
 }
+
+func TestTraceFromAFailedZoneNeedsNoRoomAndAsksNoHint(t *testing.T) {
+	const deadCount = 2 * minZoneFailureCount
+	f := newTestFleet(t, deadCount+1, 1)
+	f.traceSwitches(0, deadCount)
+	f.runSeconds(5)
+	f.startQueue.limit.count = 0
+	f.controller.send(&pb.ControllerMessage{Assignments: []*pb.Assignment{newChangedAssignment(deadCount+1, 1, nil, f.now, func(plan *pb.TracePlan) {
+		plan.IsBatch, plan.Origins[0].SwitchId, plan.HintSwitchIds = true, formatDeadID(deadCount), []string{"live"}
+	})}})
+	if f.expectRunningCount(deadCount + 1); f.countActiveTraces() != 0 {
+		t.Errorf("%d traces count against the limit, expected 0", f.countActiveTraces())
+	}
+	d := f.traces[deadCount+1].driver
+	if f.runSeconds(3); len(d.links) != 1 {
+		t.Errorf("the trace has asked %d switches, expected only its origin", len(d.links))
+	}
+	f.addAgent(formatDeadID(deadCount))
+	if f.runSeconds(5); len(d.links) != 2 || d.dormancy.isDormant {
+		t.Errorf("after the origin's return the trace has asked %d switches and isDormant = %t, expected 2 and false", len(d.links), d.dormancy.isDormant)
+	}
+}

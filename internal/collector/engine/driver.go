@@ -78,7 +78,8 @@ func startDriver(e *Engine, trace *assignedTrace) *driver {
 		IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, GetAllowance: e.getAllowance, IsQueueing: e.isQueueing, GetOutage: d.getOutage,
 		ListReachingCollectors: e.ListReachingCollectors, RecordLimit: e.config.RecordLimit, ServedPeriods: trace.servedPeriods,
 		ListFailoverGroup: e.listFailoverGroup, GetMarkRateDivisor: e.getMarkRateDivisor,
-		CanReturnIDs: func(grant *pb.Grant, count uint32) bool { return grants.canReturnIDs(trace, grant, count) },
+		IsInFailedZone: e.reachability.isInFailedZone,
+		CanReturnIDs:   func(grant *pb.Grant, count uint32) bool { return grants.canReturnIDs(trace, grant, count) },
 	})
 	d.timer = newTimer(d.wake)
 	d.setRunning(!trace.state.GetDecided())

@@ -70,15 +70,12 @@ func (l *eventLoop) computeBatchTimeSlice(otherDuration, maxTimeSlice time.Durat
 	return min(max(timeSlice, batchTimeSlice), maxTimeSlice)
 }
 
-// estimateBacklog returns how long the drivers that wait will take on the current processors.
-func (l *eventLoop) estimateBacklog() (total time.Duration) {
+// measureDelay returns for how long drivers wait in the slowest work list. It is called once in each iteration.
+func (l *eventLoop) measureDelay(now time.Duration) (delay time.Duration) {
 	for _, work := range [...]*driverWork{&l.interactiveWork, &l.pathWork, &l.batchClassWork} {
-		total += work.changed.estimateSerialTime() + work.loaded.estimateSerialTime()
+		delay = max(delay, work.changed.measureDelay(now), work.loaded.measureDelay(now))
 	}
-	if total == 0 {
-		return 0
-	}
-	return total / time.Duration(runtime.GOMAXPROCS(0))
+	return delay
 }
 
 func (l *eventLoop) hasWork() bool {
@@ -133,6 +130,21 @@ type workList[Item comparable] struct {
 	spare []Item
 	// itemTime is the recent mean time for which an item occupied one processor.
 	itemTime time.Duration
+	// sampledCount of the items were already waiting at sampleTime. The previous such sample was processed in sampleDelay.
+	sampledCount            int
+	sampleTime, sampleDelay time.Duration
+}
+
+// measureDelay returns for how long an item waits, or 0 if none does. An estimate from itemTime would omit the other phases of
+// an iteration, and the time in which the process has no core.
+func (w *workList[Item]) measureDelay(now time.Duration) time.Duration {
+	switch {
+	case len(w.items) == 0:
+		w.sampledCount, w.sampleTime, w.sampleDelay = 0, now, 0
+	case w.sampledCount <= 0:
+		w.sampledCount, w.sampleTime, w.sampleDelay = len(w.items), now, now-w.sampleTime
+	}
+	return max(w.sampleDelay, now-w.sampleTime)
 }
 
 func (w *workList[Item]) estimateSerialTime() time.Duration {
@@ -150,9 +162,13 @@ func (w *workList[Item]) add(item Item) {
 
 // moveTo adds the items that match to other, and removes them from w.
 func (w *workList[Item]) moveTo(other *workList[Item], matches func(Item) bool) {
+	remainingCount := w.sampledCount
 	w.items = slices.DeleteFunc(w.items, func(item Item) bool {
-		if !matches(item) {
+		if remainingCount--; !matches(item) {
 			return false
+		}
+		if remainingCount >= 0 {
+			w.sampledCount--
 		}
 		other.add(item)
 		delete(w.members, item)
@@ -190,7 +206,7 @@ func (w *workList[Item]) processFor(now func() time.Duration, maxDuration time.D
 		count, busyTime = count+parallelCount, busyTime+(now()-startTime-busyTime)*time.Duration(min(parallelCount, processorCount))
 	}
 	w.itemTime += (busyTime/time.Duration(count) - w.itemTime) / 4
-	w.items = w.spare
+	w.items, w.sampledCount = w.spare, w.sampledCount-count
 	w.items = append(w.items, items[count:]...)
 	for _, item := range items[:count] {
 		delete(w.members, item)

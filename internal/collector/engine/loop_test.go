@@ -97,3 +97,25 @@ func TestBatchesWaitForTheirRoundOrItsTimeout(t *testing.T) {
 	expectHeldCount(100*time.Millisecond, 1)
 	expectHeldCount(10*time.Millisecond, 0)
 }
+
+func TestMeasuredDelayIncludesTheTimeBetweenTimeSlices(t *testing.T) {
+	const itemCount, iterationTime = 10, 100 * time.Millisecond
+	var list workList[int]
+	var now, delay time.Duration
+	list.measureDelay(now)
+	for item := range itemCount {
+		list.add(item)
+	}
+	// Each iteration has time for one item, which takes no time itself and is then added again.
+	for range 3 * itemCount {
+		now += iterationTime
+		list.processFor(func() time.Duration { return now }, 0, func(int) {}, list.add)
+		delay = list.measureDelay(now)
+	}
+	if delay != itemCount*iterationTime {
+		t.Errorf("delay = %s, expected %s", delay, itemCount*iterationTime)
+	}
+	if list.process(func() time.Duration { return now }, func(int) {}, func(int) {}); list.measureDelay(now) != 0 {
+		t.Errorf("delay = %s for an empty list, expected 0", list.measureDelay(now))
+	}
+}

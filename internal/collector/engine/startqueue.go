@@ -12,7 +12,7 @@ import (
 // A running trace costs its collector and its switches CPU time in every second, and runs for longer when they are late.
 // Starting every trace at once therefore lowers the throughput of an overloaded system. See journal/overload-collapse.md.
 const (
-	// A period is congested if the event loop always had work for maxQueueingDelay left, or if the fleet's round trip exceeds the least of the latest
+	// A period is congested if drivers always waited for maxQueueingDelay in the event loop, or if the fleet's round trip exceeds the least of the latest
 	// baselinePeriodCount by maxQueueingDelay. A delay that lasts for all of those is the network's own.
 	maxQueueingDelay    = 300 * time.Millisecond
 	baselinePeriodCount = 30
@@ -45,7 +45,7 @@ type startQueue struct {
 
 	recentRoundTrips []time.Duration
 	congestedCount   int
-	// hasCaughtUp is set if an iteration of this period has left no input, and work for less than maxQueueingDelay.
+	// hasCaughtUp is set if an iteration of this period has left no input, and drivers waited for less than maxQueueingDelay.
 	hasCaughtUp bool
 }
 
@@ -124,7 +124,7 @@ func (e *Engine) startTrace(trace *assignedTrace) {
 	q, now, state := &e.startQueue, e.config.Now(), trace.state
 	latestTime := trace.submitTime + trace.plan.GetDeadline().AsDuration() - trace.plan.GetWindow().AsDuration() - startMargin
 	mayWait := now < latestTime && len(state.GetGrants()) == 0 && !state.GetDecided() && state.GetRequestedEnd() == pb.EndCause_end_cause_unspecified
-	if !mayWait {
+	if !mayWait || e.hasFailedOrigins(trace) {
 		e.startQueuedTrace(trace)
 		return
 	}
@@ -145,11 +145,10 @@ func (e *Engine) startQueuedTrace(trace *assignedTrace) {
 		trace.servedPeriods = append(slices.Clip(trace.servedPeriods), &pb.Interval{Start: int64(trace.queueTime), End: int64(e.config.Now())})
 	}
 	e.startQueue.remove(trace)
-	if !trace.state.GetDecided() {
+	if trace.driver = startDriver(e, trace); !trace.state.GetDecided() && !trace.driver.dormancy.isDormant {
 		e.startQueue.enteredCount++
 		e.startQueue.startedCount++
 	}
-	trace.driver = startDriver(e, trace)
 }
 
 // remove takes trace, which may be nil, out of q if it is queued.

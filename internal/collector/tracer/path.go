@@ -82,7 +82,9 @@ func (f *pathFollower) openHints() {
 		f.openedHints = allHints
 	case f.openedHints == likelyHints || (f.config.IsArmedAhead != nil && len(f.state.GetGrants()) > 0):
 		return
-	case !f.hasOrigin(func(o *origin) bool { return f.getSharedOutage(o.session) == 0 }):
+	case !f.hasOrigin(func(o *origin) bool {
+		return f.getSharedOutage(o.session) == 0 && (f.config.IsInFailedZone == nil || !f.config.IsInFailedZone(o.session.switchID))
+	}):
 		// No packet can be marked yet.
 		return
 	default:

@@ -45,6 +45,8 @@ type Config struct {
 	GetMarkRateDivisor func(switchID string) uint32
 	// GetOutage, if set, returns for how long all attempts to reach switchID have failed, and whether it counts as down.
 	GetOutage func(switchID string) (duration time.Duration, isDown bool)
+	// IsInFailedZone, if set, reports whether no switch of the zone of switchID answers the caller.
+	IsInFailedZone func(switchID string) bool
 	// ListReachingCollectors, if set, returns the collectors that switchID answers while some collector fails to reach it.
 	ListReachingCollectors func(switchID string) []string
 	// ListFailoverGroup, if set, returns the sorted members of the failover_group of switchID. It never modifies a result.

@@ -297,7 +297,7 @@ func (l *Lab) startPlan() error {
 	for _, planned := range l.Plan.Flows {
 		update := batch.getUpdate(planned.Traffic[0].Switch)
 		started := planned.Traffic[0]
-		if len(l.Plan.Flows) >= minPausedFlowCount && !planned.Group.Background && !l.options.IsInteractive {
+		if len(l.Plan.Flows) >= minPausedFlowCount && !planned.Group.Background && !planned.Group.Traffic.NeverPauses && !l.options.IsInteractive {
 			started.PauseTime = planned.Arrival + flowPauseDelay
 		}
 		update.StartFlows = append(update.StartFlows, started)

@@ -181,6 +181,8 @@ type Traffic struct {
 	Start time.Duration `yaml:"start"`
 	// ThinAfter is 0 for a flow that keeps its rate however long ago its last packet was marked.
 	ThinAfter time.Duration `yaml:"thin_after"`
+	// NeverPauses keeps the flow sending while its trace waits for its start, however many flows the run has.
+	NeverPauses bool `yaml:"never_pauses"`
 	// Duration is 0 for a flow that runs until its traces have verdicts.
 	Duration time.Duration `yaml:"duration"`
 }
