@@ -187,6 +187,7 @@ func (s *Session) subscribe(request *pb.Subscribe, verified verifiedGrants, port
 		a.applyCounter(t, counter, false)
 	}
 	a.applyDeliveryCounters(t, request.GetDeliveryCounters())
+	a.applyInitialClaims(current, request, now-delay)
 	a.applyClaims(current, request)
 	a.applyAddressChecks(t, request)
 	current.queueStatus()

@@ -76,6 +76,9 @@ func (t *Tracer) claimDepartures() {
 // addClaims adds the claims and the keys that s has not confirmed to request.
 func (t *Tracer) addClaims(s *session, request *pb.Subscribe) {
 	request.MaxVisitCount = visitsPerPacket*t.plan.GetPacketCap() + minVisitCount
+	if s.epoch == nil {
+		request.InitialClaims, request.HasManyConnections = t.log.ListInitialClaims(s.switchID, t.now), t.compact.hasManyConnections
+	}
 	if s.epoch == nil || !t.compact.isUsed && !s.epoch.HasOpenClaims() {
 		return
 	}
@@ -91,8 +94,9 @@ func (t *Tracer) claimDeparturesOf(sender *session) {
 		}
 		index++
 		t.compact.hasManyConnections = t.compact.hasManyConnections || index >= manyDepartureCount
-		key := claimedDeparture{sender.epoch, t.openSession(sender.findAddressHolder(departure.GetPeer())).epoch, index}
-		if key.sender == nil || key.receiver == nil || t.compact.claimed[key] {
+		receiver := t.openSession(sender.findAddressHolder(departure.GetPeer()))
+		key := claimedDeparture{sender.epoch, receiver.epoch, index}
+		if key.sender == nil || t.compact.claimed[key] || key.receiver == nil && receiver.subscribeTime != unset {
 			continue
 		}
 		o := t.findMarker(departure.GetPacketId())
@@ -101,9 +105,14 @@ func (t *Tracer) claimDeparturesOf(sender *session) {
 		if o == nil || err != nil || !hasClock {
 			continue
 		}
-		t.compact.claimed[key] = true
-		key.receiver.RequestClaim(&evidence.CompactDeparture{
+		described := &evidence.CompactDeparture{
 			Origin: o.Origin, SenderID: sender.switchID, Flow: tuple, PacketID: departure.GetPacketId(), HopIndex: departure.GetHopIndex(), StartTime: startTime,
-		})
+		}
+		if key.receiver == nil {
+			t.log.RequestInitialClaim(receiver.switchID, described)
+		} else {
+			t.compact.claimed[key] = true
+			key.receiver.RequestClaim(described)
+		}
 	}
 }

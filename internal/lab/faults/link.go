@@ -165,6 +165,9 @@ func (l *Link) pullMessages(plan *Plan, now time.Duration) {
 		if l.lifetime.omitsFloodReports {
 			message = removeFloodReports(message)
 		}
+		for _, status := range message.GetStatuses() {
+			l.injector.visitClocks.noteClaims(status, l.lifetime.clock)
+		}
 		admitAll(l, plan, now, envelope{class: Statuses}, message.GetStatuses())
 		admitAll(l, plan, now, envelope{class: Records, releasedHold: releasedHold}, message.GetBatches())
 	}

@@ -68,7 +68,6 @@ func (l *Link) recordDelivery(delivered *envelope) {
 		for _, sampler := range message.GetSamplers() {
 			l.injector.record(eventlog.TracerEvent{Kind: eventlog.SamplerRequested, Tag: event.Tag, Epoch: sampler.GetGrantEpoch(), Sampler: ledger.NewSamplerLimits(sampler)})
 		}
-		l.injector.visitClocks.noteClaims(message, l.lifetime.clock)
 		event.Kind, event.Collector, event.DriverID = eventlog.SubscribeReceived, l.collector, message.GetDriverId()
 	case *pb.HopStatus:
 		for _, ended := range message.GetEndedEpochs() {

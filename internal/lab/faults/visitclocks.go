@@ -14,9 +14,9 @@ type visitClocks struct {
 	byEpoch map[uint64]*skewedClock
 }
 
-// noteClaims notes that request has reached the agent with clock.
-func (v *visitClocks) noteClaims(request *pb.Subscribe, clock *skewedClock) {
-	if len(request.GetClaims()) == 0 {
+// noteClaims notes that the agent with clock has issued status, which precedes the records of its claims.
+func (v *visitClocks) noteClaims(status *pb.HopStatus, clock *skewedClock) {
+	if len(status.GetClaims()) == 0 {
 		return
 	}
 	v.mutex.Lock()
@@ -24,9 +24,7 @@ func (v *visitClocks) noteClaims(request *pb.Subscribe, clock *skewedClock) {
 	if v.byEpoch == nil {
 		v.byEpoch = map[uint64]*skewedClock{}
 	}
-	if v.byEpoch[request.GetClaimEpoch()] == nil {
-		v.byEpoch[request.GetClaimEpoch()] = clock
-	}
+	v.byEpoch[status.GetEpoch()] = clock
 }
 
 // convertVisitTimes returns the lab time of each record of batch that has a visit number.

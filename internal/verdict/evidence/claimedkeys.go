@@ -73,7 +73,7 @@ func (l *Log) ClaimKeys(epoch *Epoch) {
 	for ; k.leaveCount < len(leaves); k.leaveCount++ {
 		leave := &leaves[k.leaveCount]
 		departure := CompactDeparture{SenderID: l.epochs[leave.epochIndex].facts.GetSwitchId(), Flow: l.tuples[leave.flowIndex]}
-		covering := c.findClaim(&departure)
+		covering := findClaim(c.requested, &departure)
 		if covering == nil || !k.isRequired && !covering.message.GetIsShared() {
 			continue
 		}

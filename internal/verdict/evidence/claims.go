@@ -78,28 +78,31 @@ func (e *Epoch) requestClaim(departure *CompactDeparture) *pb.Claim {
 	if !c.isSupported || !e.clock.IsKnown() {
 		return nil
 	}
-	found := c.findClaim(departure)
+	found := findClaim(c.requested, departure)
 	if found == nil {
 		c.requested = append(c.requested, buildClaim(departure, c.keys.isAccepted && len(c.requested) >= maxNarrowClaimCount))
 		found = &c.requested[len(c.requested)-1]
 	}
 	if since := e.clock.FindTimeBefore(departure.StartTime); since < found.message.GetSince() {
 		// A request that has the earlier message may not have been sent yet.
-		earlier := found.message
-		found.message = &pb.Claim{
-			ClaimId: earlier.GetClaimId(), Peer: earlier.GetPeer(), Flow: earlier.GetFlow(), HopIndex: earlier.GetHopIndex(), PacketId: earlier.GetPacketId(),
-			Since: since - claimMargin, IsShared: earlier.GetIsShared(),
+		if found.message = found.copyMessage(since - claimMargin); !c.isConfirmed(found.message) {
+			c.revision++
 		}
-		c.revision++
 	}
 	return found.message
 }
 
-// findClaim returns the first requested claim that covers departure, or nil.
-func (c *claimState) findClaim(departure *CompactDeparture) *claim {
-	for index := range c.requested {
-		if c.requested[index].covers(departure) {
-			return &c.requested[index]
+// copyMessage returns the message of c with another since.
+func (c *claim) copyMessage(since int64) *pb.Claim {
+	m := c.message
+	return &pb.Claim{ClaimId: m.GetClaimId(), Peer: m.GetPeer(), Flow: m.GetFlow(), HopIndex: m.GetHopIndex(), PacketId: m.GetPacketId(), Since: since, IsShared: m.GetIsShared()}
+}
+
+// findClaim returns the first of claims that covers departure, or nil.
+func findClaim(claims []claim, departure *CompactDeparture) *claim {
+	for index := range claims {
+		if claims[index].covers(departure) {
+			return &claims[index]
 		}
 	}
 	return nil
@@ -273,6 +276,9 @@ func (s *summarizer) listOtherReceivers(senderID string, receiver *pb.HopEvidenc
 // checkClaim claims departure at hop, which may be nil. The result is marks_unchecked if each epoch of hop whose silence could
 // prove anything about departure would have logged it, and otherwise the reason.
 func (s *summarizer) checkClaim(hop *pb.HopEvidence, departure *CompactDeparture) (check pb.MarkCheck) {
+	if hop != nil && hop.GetCurrentEpoch() == 0 {
+		s.log.RequestInitialClaim(hop.GetSwitchId(), departure)
+	}
 	for _, epoch := range s.log.epochs {
 		if epoch.facts.GetSwitchId() != hop.GetSwitchId() {
 			continue

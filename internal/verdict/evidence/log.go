@@ -103,6 +103,8 @@ type Log struct {
 	listingStarts map[uint16][]int64
 	// strippingLinks has the sender and the receiver of each link on which a summary has found a stripped mark.
 	strippingLinks [][2]string
+	// initialClaims has those of each switch without an epoch. Their starts are on the collector's clock.
+	initialClaims map[string][]claim
 }
 
 // Events returns the distinct events so far, in order of arrival. The list only grows.
@@ -148,6 +150,7 @@ func (l *Log) openEpoch(switchID string, epochID uint64) (*Epoch, error) {
 		l.restartedSwitchIDs = append(l.restartedSwitchIDs, switchID)
 	}
 	l.epochs = append(l.epochs, epoch)
+	delete(l.initialClaims, switchID)
 	return epoch, nil
 }
 

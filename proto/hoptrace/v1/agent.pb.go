@@ -221,6 +221,9 @@ type Subscribe struct {
 	// Adds claims, which last as long as the epoch. They are void unless claim_epoch is the hop's current epoch and it is armed.
 	Claims     []*Claim `protobuf:"bytes,130,rep,name=claims,proto3" json:"claims,omitempty"`
 	ClaimEpoch uint64   `protobuf:"fixed64,131,opt,name=claim_epoch,json=claimEpoch,proto3" json:"claim_epoch,omitempty"`
+	// Like claims, for any epoch, from a collector that has no status yet. Each since is relative to the sending of the request.
+	// An agent may ignore them, which costs a round trip.
+	InitialClaims []*Claim `protobuf:"bytes,640,rep,name=initial_claims,json=initialClaims,proto3" json:"initial_claims,omitempty"`
 	// Once the trace's claims have logged this many visits, it requires keys; see HopStatus.requires_keys. It is 0 if the
 	// collector cannot send claimed_keys. A trace that requires keys then has a gap before each watermark.
 	MaxVisitCount uint32 `protobuf:"varint,620,opt,name=max_visit_count,json=maxVisitCount,proto3" json:"max_visit_count,omitempty"`
@@ -407,6 +410,13 @@ func (x *Subscribe) GetClaimEpoch() uint64 {
 		return x.ClaimEpoch
 	}
 	return 0
+}
+
+func (x *Subscribe) GetInitialClaims() []*Claim {
+	if x != nil {
+		return x.InitialClaims
+	}
+	return nil
 }
 
 func (x *Subscribe) GetMaxVisitCount() uint32 {
@@ -2269,7 +2279,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\fAgentMessage\x122\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x16.hoptrace.v1.HopStatusR\bstatuses\x122\n" +
 	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\x12@\n" +
-	"\vdescription\x18\x91\x01 \x01(\v2\x1d.hoptrace.v1.AgentDescriptionR\vdescription\"\xb5\t\n" +
+	"\vdescription\x18\x91\x01 \x01(\v2\x1d.hoptrace.v1.AgentDescriptionR\vdescription\"\xf1\t\n" +
 	"\tSubscribe\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1b\n" +
 	"\tdriver_id\x18\x02 \x01(\x06R\bdriverId\x12!\n" +
@@ -2292,7 +2302,8 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x10committed_grants\x18F \x01(\v2\x1a.hoptrace.v1.SignedMessageR\x0fcommittedGrants\x12+\n" +
 	"\x06claims\x18\x82\x01 \x03(\v2\x12.hoptrace.v1.ClaimR\x06claims\x12 \n" +
 	"\vclaim_epoch\x18\x83\x01 \x01(\x06R\n" +
-	"claimEpoch\x12'\n" +
+	"claimEpoch\x12:\n" +
+	"\x0einitial_claims\x18\x80\x05 \x03(\v2\x12.hoptrace.v1.ClaimR\rinitialClaims\x12'\n" +
 	"\x0fmax_visit_count\x18\xec\x04 \x01(\rR\rmaxVisitCount\x12<\n" +
 	"\fclaimed_keys\x18\xed\x04 \x03(\v2\x18.hoptrace.v1.ClaimedKeysR\vclaimedKeys\x12+\n" +
 	"\x11claimed_key_count\x18\xee\x04 \x01(\rR\x0fclaimedKeyCount\x121\n" +
@@ -2539,37 +2550,38 @@ var file_hoptrace_v1_agent_proto_depIdxs = []int32{
 	5,  // 11: hoptrace.v1.Subscribe.fingerprint_queries:type_name -> hoptrace.v1.FingerprintQuery
 	24, // 12: hoptrace.v1.Subscribe.committed_grants:type_name -> hoptrace.v1.SignedMessage
 	6,  // 13: hoptrace.v1.Subscribe.claims:type_name -> hoptrace.v1.Claim
-	7,  // 14: hoptrace.v1.Subscribe.claimed_keys:type_name -> hoptrace.v1.ClaimedKeys
-	9,  // 15: hoptrace.v1.Subscribe.address_checks:type_name -> hoptrace.v1.AddressCheck
-	25, // 16: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
-	26, // 17: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
-	27, // 18: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
-	23, // 19: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
-	27, // 20: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
-	23, // 21: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
-	23, // 22: hoptrace.v1.Claim.flow:type_name -> hoptrace.v1.NetworkFlow
-	23, // 23: hoptrace.v1.ClaimedKeys.flow:type_name -> hoptrace.v1.NetworkFlow
-	28, // 24: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
-	29, // 25: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
-	15, // 26: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
-	10, // 27: hoptrace.v1.HopStatus.claims:type_name -> hoptrace.v1.ClaimStatus
-	8,  // 28: hoptrace.v1.HopStatus.key_status:type_name -> hoptrace.v1.KeyStatus
-	30, // 29: hoptrace.v1.HopStatus.address_periods:type_name -> hoptrace.v1.AddressPeriod
-	4,  // 30: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
-	14, // 31: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
-	14, // 32: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
-	23, // 33: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
-	24, // 34: hoptrace.v1.EndedEpoch.receipt:type_name -> hoptrace.v1.SignedMessage
-	17, // 35: hoptrace.v1.CommittedGrants.samplers:type_name -> hoptrace.v1.CommittedSampler
-	3,  // 36: hoptrace.v1.CommittedSampler.selection:type_name -> hoptrace.v1.Sampler
-	26, // 37: hoptrace.v1.CommittedSampler.grants:type_name -> hoptrace.v1.Range
-	19, // 38: hoptrace.v1.UsageReceipt.usages:type_name -> hoptrace.v1.FinalUsage
-	26, // 39: hoptrace.v1.FinalUsage.used_ids:type_name -> hoptrace.v1.Range
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	6,  // 14: hoptrace.v1.Subscribe.initial_claims:type_name -> hoptrace.v1.Claim
+	7,  // 15: hoptrace.v1.Subscribe.claimed_keys:type_name -> hoptrace.v1.ClaimedKeys
+	9,  // 16: hoptrace.v1.Subscribe.address_checks:type_name -> hoptrace.v1.AddressCheck
+	25, // 17: hoptrace.v1.Sampler.selector:type_name -> hoptrace.v1.Flow
+	26, // 18: hoptrace.v1.Sampler.grants:type_name -> hoptrace.v1.Range
+	27, // 19: hoptrace.v1.Sampler.filter:type_name -> hoptrace.v1.PacketFilter
+	23, // 20: hoptrace.v1.Counter.flows:type_name -> hoptrace.v1.NetworkFlow
+	27, // 21: hoptrace.v1.Counter.filter:type_name -> hoptrace.v1.PacketFilter
+	23, // 22: hoptrace.v1.FingerprintQuery.flow:type_name -> hoptrace.v1.NetworkFlow
+	23, // 23: hoptrace.v1.Claim.flow:type_name -> hoptrace.v1.NetworkFlow
+	23, // 24: hoptrace.v1.ClaimedKeys.flow:type_name -> hoptrace.v1.NetworkFlow
+	28, // 25: hoptrace.v1.HopStatus.state:type_name -> hoptrace.v1.ArmState
+	29, // 26: hoptrace.v1.HopStatus.samplers:type_name -> hoptrace.v1.SamplerStatus
+	15, // 27: hoptrace.v1.HopStatus.ended_epochs:type_name -> hoptrace.v1.EndedEpoch
+	10, // 28: hoptrace.v1.HopStatus.claims:type_name -> hoptrace.v1.ClaimStatus
+	8,  // 29: hoptrace.v1.HopStatus.key_status:type_name -> hoptrace.v1.KeyStatus
+	30, // 30: hoptrace.v1.HopStatus.address_periods:type_name -> hoptrace.v1.AddressPeriod
+	4,  // 31: hoptrace.v1.HopStatus.live_counters:type_name -> hoptrace.v1.Counter
+	14, // 32: hoptrace.v1.HopStatus.deliveries:type_name -> hoptrace.v1.Departure
+	14, // 33: hoptrace.v1.HopStatus.departures:type_name -> hoptrace.v1.Departure
+	23, // 34: hoptrace.v1.Departure.flow:type_name -> hoptrace.v1.NetworkFlow
+	24, // 35: hoptrace.v1.EndedEpoch.receipt:type_name -> hoptrace.v1.SignedMessage
+	17, // 36: hoptrace.v1.CommittedGrants.samplers:type_name -> hoptrace.v1.CommittedSampler
+	3,  // 37: hoptrace.v1.CommittedSampler.selection:type_name -> hoptrace.v1.Sampler
+	26, // 38: hoptrace.v1.CommittedSampler.grants:type_name -> hoptrace.v1.Range
+	19, // 39: hoptrace.v1.UsageReceipt.usages:type_name -> hoptrace.v1.FinalUsage
+	26, // 40: hoptrace.v1.FinalUsage.used_ids:type_name -> hoptrace.v1.Range
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_hoptrace_v1_agent_proto_init() }
