@@ -210,17 +210,16 @@ func (l *Log) hasPredecessor(sender *Epoch) bool {
 
 // resolveVisit derives the packet ID and the hop index of a visit from its leave, and first those of that leave's visit.
 func (l *Log) resolveVisit(id visitID, matches visitMatches) joinedVisit {
-	visit, match := id.epoch.visits.joined[id.number], matches.byID[id]
+	visit, match := id.epoch.visits.findJoined(id.number), matches.byID[id]
 	if match != nil && match.isResolved {
-		return visit
+		return *visit
 	}
 	visit.attribution = unknownPacket
-	id.epoch.visits.joined[id.number] = visit
 	if match == nil || match.link == nil {
-		return visit
+		return *visit
 	}
 	match.isResolved = true
-	previous := joinedVisit{packetID: match.leave.packetID, hopIndex: l.traits[match.leave.eventIndex].getHopIndex()}
+	previous := joinedVisit{packetID: match.leave.packetID, hopIndex: uint8(l.traits[match.leave.eventIndex].getHopIndex())}
 	if match.leave.visitNumber != 0 {
 		previous = l.resolveVisit(match.leave.getVisitID(), matches)
 	}
@@ -230,13 +229,12 @@ func (l *Log) resolveVisit(id visitID, matches visitMatches) joinedVisit {
 	case previous.attribution == unknownPacket:
 		match.doubt = matches.findDoubt(match.leave)
 	default:
-		visit.packetID, visit.hopIndex = previous.packetID, min(previous.hopIndex+match.hopCount, mark.MaxHopIndex)
+		visit.packetID, visit.hopIndex = previous.packetID, uint8(min(uint32(previous.hopIndex)+match.hopCount, mark.MaxHopIndex))
 		if visit.attribution = previous.attribution; !match.link.isCertain {
 			visit.attribution = interchangeablePacket
 		}
-		id.epoch.visits.joined[id.number] = visit
 	}
-	return visit
+	return *visit
 }
 
 // findDoubt returns why the visit of leave is left out.
@@ -300,12 +298,12 @@ func (l *Log) findFirstUnknownLeave(link *markedLink, matches visitMatches) *tim
 // relabelRecord gives held the packet ID and the hop index of visit.
 func (l *Log) relabelRecord(held *storedRecord, visit joinedVisit) {
 	held.packetID, held.attribution = visit.packetID, visit.attribution
-	if event := l.events[held.eventIndex]; event.GetHopIndex() != visit.hopIndex {
+	if event := l.events[held.eventIndex]; event.GetHopIndex() != uint32(visit.hopIndex) {
 		if len(l.events)+2 > maxTableSize {
 			l.join.hasStaleHopIndexes = true
 			return
 		}
-		held.eventIndex = l.internEventAt(event, visit.hopIndex)
+		held.eventIndex = l.internEventAt(event, uint32(visit.hopIndex))
 	}
 }
 

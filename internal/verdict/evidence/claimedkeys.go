@@ -65,13 +65,13 @@ func (e *Epoch) HasSharedClaim() bool {
 
 // ClaimKeys names at epoch the key of each leave that one of its claims covers. Unless it requires keys, that claim must be shared.
 func (l *Log) ClaimKeys(epoch *Epoch) {
-	c, leaves := &epoch.claims, l.join.leaves.list
+	c, leaves := &epoch.claims, &l.join.leaves
 	k, initialCount := &c.keys, len(c.keys.indexes)
 	if k.claimCount != len(c.requested) || k.isRequired != k.hasAllClaims {
 		k.leaveCount, k.claimCount, k.hasAllClaims = 0, len(c.requested), k.isRequired
 	}
-	for ; k.leaveCount < len(leaves); k.leaveCount++ {
-		leave := &leaves[k.leaveCount]
+	for ; k.leaveCount < leaves.count; k.leaveCount++ {
+		leave := leaves.getLeave(uint32(k.leaveCount + 1))
 		departure := CompactDeparture{SenderID: l.epochs[leave.epochIndex].facts.GetSwitchId(), Flow: l.tuples[leave.flowIndex]}
 		covering := findClaim(c.requested, &departure)
 		if covering == nil || !k.isRequired && !covering.message.GetIsShared() {

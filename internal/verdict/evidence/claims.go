@@ -188,7 +188,7 @@ func (e *Epoch) FindEarliestTime(hopTime int64) (collectorTime int64, isKnown bo
 // withholdUnclaimed returns those of vanished that their receivers would have logged, and gives the others the reason as
 // their pb.MarkCheck. It claims their flows wherever they may have arrived.
 func (s *summarizer) withholdUnclaimed(vanished []passage) []passage {
-	if s.log.join.leaves.list == nil {
+	if s.log.join.leaves.count == 0 {
 		return vanished
 	}
 	unjoinedKeys := s.log.listUnjoinedArrivals(vanished)

@@ -152,8 +152,8 @@ func (l *Log) findCounterNumber(epoch *Epoch, sequence uint32) uint16 {
 			return run.records[sequence-run.firstSequence].counterNumber
 		}
 	}
-	if index, found := epoch.visits.search(sequence); found {
-		return epoch.visits.unjoined[index].counterNumber
+	if held := epoch.visits.findUnjoined(sequence); held != nil {
+		return held.counterNumber
 	}
 	return 0
 }

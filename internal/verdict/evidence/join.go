@@ -1,9 +1,9 @@
 package evidence
 
 import (
-	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -30,32 +30,53 @@ const maxDuplicateCount = 8
 // minStreamPacketCount marked packets with one key are a stream with a constant payload.
 const minStreamPacketCount = 8
 
-// visitRecord is a record with a visit number.
+// visitRun is records with visit numbers and consecutive sequence numbers. A join relabels them in place.
+type visitRun struct {
+	firstSequence uint32
+	records       []storedRecord
+	// events are those of the batch. The eventIndex of a record refers to them, because the log's events are evidence.
+	events []*pb.Event
+}
+
+func (r *visitRun) slice(start, end int) visitRun {
+	return visitRun{r.firstSequence + uint32(start), r.records[start:end:end], r.events}
+}
+
+// visitRecord is a record of a visitRun.
 type visitRecord struct {
-	storedRecord
+	*storedRecord
 	sequence uint32
-	// event replaces eventIndex, because the log's events are evidence.
-	event *pb.Event
+	event    *pb.Event
 }
 
 // joinedVisit is what the arrive of a visit has given it.
 type joinedVisit struct {
+	// The time and the sequence number of the arrive.
+	time        int64
+	sequence    uint32
 	packetID    mark.PacketID
-	hopIndex    uint32
+	hopIndex    uint8
 	attribution attribution
-	// The sequence number and the time of the arrive.
-	sequence uint32
-	time     int64
+	isJoined    bool
 }
 
 // epochVisits is the visits of one epoch.
 type epochVisits struct {
 	// unjoined is ordered by sequence number.
-	unjoined []visitRecord
-	joined   map[mark.PacketID]joinedVisit
-	// None of the first leavelessCount of unjoined had a possible leave when the log had leaveCount leaves and epochCount epochs.
+	unjoined []visitRun
+	// joined is indexed by visit number, from mark.FirstVisitNumber. An agent numbers its visits consecutively.
+	joined []joinedVisit
+	// No record in the first leavelessCount of unjoined had a possible leave when the log had leaveCount leaves and epochCount epochs.
 	// A link whose packets all have false marks would otherwise cost each batch a pass over all their visits.
 	leavelessCount, leaveCount, epochCount int
+}
+
+// findJoined returns the visit with number, or nil if it has joined no leave.
+func (v *epochVisits) findJoined(number mark.PacketID) *joinedVisit {
+	if index := int(number - mark.FirstVisitNumber); index < len(v.joined) && v.joined[index].isJoined {
+		return &v.joined[index]
+	}
+	return nil
 }
 
 // joinState is the part of a Log for the compact mark.
@@ -76,6 +97,8 @@ type joinState struct {
 	// isDecided is set once no verdict can rest on further records.
 	isDecided     bool
 	unjoinedCount int
+	// visitCount is the total length of the epochs' tables of joined visits, which maxRecordCount bounds.
+	visitCount int
 	// revision rises whenever a status changes what a summary finds.
 	revision int
 }
@@ -84,7 +107,7 @@ type joinState struct {
 func (l *Log) GetCompactRevision() int { return l.join.revision }
 
 // HasCompactRecords reports whether the log has had a leave with the compact mark, or has a visit that joined none.
-func (l *Log) HasCompactRecords() bool { return l.join.leaves.list != nil || l.join.unjoinedCount > 0 }
+func (l *Log) HasCompactRecords() bool { return l.join.leaves.count > 0 || l.join.unjoinedCount > 0 }
 
 // StartAttachment makes the key suffice for a join, so that the visits which could prove nothing are still attached. The log must
 // not be summarized afterwards.
@@ -101,25 +124,31 @@ func (l *Log) StartAttachment() {
 	l.joinVisits()
 }
 
-// addVisitRecord adds a record that epoch has not accounted for. Up to remainingCount further ones follow.
-func (l *Log) addVisitRecord(epoch *Epoch, added visitRecord, remainingCount int) {
+// addVisitRun adds run, which is not empty and has no record that epoch has accounted for.
+func (l *Log) addVisitRun(epoch *Epoch, run visitRun) {
 	v := &epoch.visits
-	index := len(v.unjoined)
-	if index > 0 && v.unjoined[index-1].sequence > added.sequence {
-		index, _ = v.search(added.sequence)
-	}
-	v.leavelessCount = min(v.leavelessCount, index)
-	v.unjoined = slices.Insert(slices.Grow(v.unjoined, remainingCount), index, added)
-	epoch.accounted = epoch.accounted.add(span{added.sequence, added.sequence + 1})
-	l.join.unjoinedCount++
+	index := v.countRunsUpTo(run.firstSequence)
+	v.leavelessCount, v.unjoined = min(v.leavelessCount, index), slices.Insert(v.unjoined, index, run)
+	epoch.accounted = epoch.accounted.add(span{run.firstSequence, run.firstSequence + uint32(len(run.records))})
+	l.join.unjoinedCount += len(run.records)
 }
 
 // HasUnjoinedVisits reports whether e has records of a visit that has joined no leave.
 func (e *Epoch) HasUnjoinedVisits() bool { return len(e.visits.unjoined) > 0 }
 
-// search returns the index in unjoined that the record with sequence has or would have, and whether it is there.
-func (v *epochVisits) search(sequence uint32) (int, bool) {
-	return slices.BinarySearchFunc(v.unjoined, sequence, func(held visitRecord, target uint32) int { return cmp.Compare(held.sequence, target) })
+// countRunsUpTo returns how many of unjoined start at or before sequence.
+func (v *epochVisits) countRunsUpTo(sequence uint32) int {
+	return sort.Search(len(v.unjoined), func(index int) bool { return v.unjoined[index].firstSequence > sequence })
+}
+
+// findUnjoined returns the unjoined record with sequence, or nil.
+func (v *epochVisits) findUnjoined(sequence uint32) *storedRecord {
+	if count := v.countRunsUpTo(sequence); count > 0 {
+		if run := &v.unjoined[count-1]; int(sequence-run.firstSequence) < len(run.records) {
+			return &run.records[sequence-run.firstSequence]
+		}
+	}
+	return nil
 }
 
 // joinVisits adds the records of each visit whose leave is known, and reports whether there were any.
@@ -136,52 +165,64 @@ func (l *Log) joinVisits() (hasJoined bool) {
 
 func (l *Log) joinEpochVisits(epoch *Epoch) {
 	v := &epoch.visits
-	if v.leaveCount != len(l.join.leaves.list) || v.epochCount != len(l.epochs) {
-		v.leavelessCount, v.leaveCount, v.epochCount = 0, len(l.join.leaves.list), len(l.epochs)
+	if v.leaveCount != l.join.leaves.count || v.epochCount != len(l.epochs) {
+		v.leavelessCount, v.leaveCount, v.epochCount = 0, l.join.leaves.count, len(l.epochs)
 	}
-	remaining, untried, run := v.unjoined[:v.leavelessCount], v.unjoined[v.leavelessCount:], recordRun{epochIndex: epoch.index}
+	untried := append(make([]visitRun, 0, 4), v.unjoined[v.leavelessCount:]...)
+	v.unjoined = slices.Delete(v.unjoined, v.leavelessCount, len(v.unjoined))
+	for index := range untried {
+		l.joinRun(epoch, &untried[index])
+	}
+}
+
+// joinRun adds the parts of run that join a leave to the log, and appends the others to the unjoined runs of epoch.
+func (l *Log) joinRun(epoch *Epoch, run *visitRun) {
+	v := &epoch.visits
+	// The current part begins at start. partHasLeaves is set if one of its records has a possible leave.
+	start, isPartJoined, partHasLeaves := 0, false, false
+	endPart := func(end int) {
+		switch part := run.slice(start, end); {
+		case start == end:
+		case isPartJoined:
+			l.join.unjoinedCount -= end - start
+			l.addRun(epoch, recordRun{epoch.index, part.firstSequence, part.records})
+		default:
+			if !partHasLeaves && v.leavelessCount == len(v.unjoined) {
+				v.leavelessCount++
+			}
+			v.unjoined = append(v.unjoined, part)
+		}
+		start, partHasLeaves = end, false
+	}
 	// recentEvents has the latest event of each kind, and its index in the log.
 	var recentEvents [pb.EventKind_error + 1]struct {
 		event *pb.Event
 		index uint16
 	}
-	for index, held := range untried {
-		visit, isJoined := v.joined[held.packetID]
-		hasLeaves := isJoined
-		if !isJoined && held.event.GetKind() == pb.EventKind_arrive {
+	for index := range run.records {
+		held := visitRecord{&run.records[index], run.firstSequence + uint32(index), run.events[run.records[index].eventIndex]}
+		visit := v.findJoined(held.packetID)
+		hasLeaves := visit != nil
+		if visit == nil && held.event.GetKind() == pb.EventKind_arrive {
 			leaves, hopCount := l.findPossibleLeaves(&held)
 			if hasLeaves = len(leaves) > 0; hasLeaves {
-				visit, isJoined = l.joinArrive(epoch, &held, leaves, hopCount)
+				visit = l.joinArrive(epoch, &held, leaves, hopCount, len(run.records)-index)
 			}
 		}
-		if !isJoined || len(l.events)+2 > maxTableSize {
-			if !hasLeaves && v.leavelessCount == len(remaining) {
-				v.leavelessCount++
-			}
-			remaining = append(remaining, held)
+		isJoined := visit != nil && len(l.events)+2 <= maxTableSize
+		if isJoined != isPartJoined {
+			endPart(index)
+		}
+		if isPartJoined, partHasLeaves = isJoined, partHasLeaves || hasLeaves; !isJoined {
 			continue
 		}
-		if run.records == nil {
-			run.firstSequence, run.records = held.sequence, make([]storedRecord, 0, len(untried)-index)
-		} else if held.sequence != run.firstSequence+uint32(len(run.records)) {
-			l.addRun(epoch, run)
-			run.firstSequence, run.records = held.sequence, run.records[len(run.records):]
-		}
 		recent := &recentEvents[held.event.GetKind()]
-		if recent.event != held.event || l.traits[recent.index].getHopIndex() != visit.hopIndex {
-			recent.event, recent.index = held.event, l.internEventAt(held.event, visit.hopIndex)
+		if hopIndex := uint32(visit.hopIndex); recent.event != held.event || l.traits[recent.index].getHopIndex() != hopIndex {
+			recent.event, recent.index = held.event, l.internEventAt(held.event, hopIndex)
 		}
 		held.visitNumber, held.packetID, held.eventIndex = held.packetID, visit.packetID, recent.index
-		run.records = append(run.records, held.storedRecord)
 	}
-	if run.records != nil {
-		l.addRun(epoch, run)
-	}
-	l.join.unjoinedCount -= len(v.unjoined) - len(remaining)
-	v.unjoined = remaining
-	if len(remaining) == 0 {
-		v.unjoined = nil
-	}
+	endPart(len(run.records))
 }
 
 // internEventAt is internEvent for event with hopIndex.
@@ -205,11 +246,14 @@ func (l *Log) findPossibleLeaves(arrive *visitRecord) (leaves []*compactLeave, h
 	return nil, 0
 }
 
-// joinArrive joins the visit of arrive to the nearest of leaves that has its hop limit. attributeVisits may correct that.
-func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord, leaves []*compactLeave, hopCount uint32) (visit joinedVisit, isJoined bool) {
-	visit = joinedVisit{sequence: arrive.sequence, time: arrive.time}
-	if isSafe := epoch.clock.IsKnown() && !visit.contradicts(epoch.Watermark()); !isSafe && !l.join.isDecided {
-		return visit, false
+// joinArrive joins the visit of arrive to the nearest of leaves that has its hop limit, and returns it, or nil. attributeVisits
+// may correct that. Up to remainingCount further records follow.
+func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord, leaves []*compactLeave, hopCount uint32, remainingCount int) *joinedVisit {
+	v, index := &epoch.visits, int(arrive.packetID-mark.FirstVisitNumber)
+	visit, addedCount := joinedVisit{sequence: arrive.sequence, time: arrive.time, isJoined: true}, max(0, index+1-len(v.joined))
+	isSafe := epoch.clock.IsKnown() && !visit.contradicts(epoch.Watermark())
+	if !isSafe && !l.join.isDecided || l.join.visitCount+addedCount > maxRecordCount {
+		return nil
 	}
 	arrival := timedRecord{timeRange: epoch.findTimeRange(arrive.time), maxReceiveDelay: computeMaxReceiveDelay(arrive.event)}
 	earliest := arrival.start - arrival.maxReceiveDelay
@@ -223,20 +267,22 @@ func (l *Log) joinArrive(epoch *Epoch, arrive *visitRecord, leaves []*compactLea
 		isInWindow := l.epochs[leave.epochIndex].clock.IsKnown() && lead <= maxJoinLead && lag <= maxJoinLag
 		isOtherTurn := hopCount == 1 && leave.hopLimit != arrive.hopLimit && leave.hopLimit != 0 && arrive.hopLimit != 0
 		isSurplus := l.join.isDecided && l.mayBeFalseMark(leave, isOfStream, isPrompt(leaveTime, arrival))
-		if distance := max(lead, lag); !isOtherTurn && !isSurplus && (isInWindow || l.join.isDecided) && (!isJoined || distance < minDistance) {
-			nearest, nearestTime, minDistance, isJoined = leave, leaveTime, distance, true
+		if distance := max(lead, lag); !isOtherTurn && !isSurplus && (isInWindow || l.join.isDecided) && (nearest == nil || distance < minDistance) {
+			nearest, nearestTime, minDistance = leave, leaveTime, distance
 		}
 	}
-	if isJoined {
-		visit.packetID, visit.hopIndex = nearest.packetID, min(l.traits[nearest.eventIndex].getHopIndex()+hopCount, mark.MaxHopIndex)
-		l.join.hasSlowJoin = l.join.hasSlowJoin || !isPrompt(nearestTime, arrival)
-		if epoch.visits.joined == nil {
-			epoch.visits.joined = make(map[mark.PacketID]joinedVisit, len(epoch.visits.unjoined)/2)
-		}
-		nearest.joinCount = min(nearest.joinCount+1, maxDuplicateCount)
-		epoch.visits.joined[arrive.packetID], nearest.hasArrival = visit, nearest.hasArrival || hopCount == 1
+	if nearest == nil {
+		return nil
 	}
-	return visit, isJoined
+	visit.packetID, visit.hopIndex = nearest.packetID, uint8(min(l.traits[nearest.eventIndex].getHopIndex()+hopCount, mark.MaxHopIndex))
+	l.join.hasSlowJoin = l.join.hasSlowJoin || !isPrompt(nearestTime, arrival)
+	nearest.joinCount, nearest.hasArrival = min(nearest.joinCount+1, maxDuplicateCount), nearest.hasArrival || hopCount == 1
+	if len(v.joined)+addedCount > cap(v.joined) {
+		v.joined = slices.Grow(v.joined, addedCount+remainingCount/2)
+	}
+	v.joined, l.join.visitCount = v.joined[:len(v.joined)+addedCount], l.join.visitCount+addedCount
+	v.joined[index] = visit
+	return &v.joined[index]
 }
 
 // isStream reports whether leaves, which are equal, are of more packets than retransmissions explain. A further arrival of a
@@ -268,7 +314,7 @@ func (v joinedVisit) contradicts(watermark *pb.Watermark) bool {
 
 func (v *epochVisits) contradicts(watermark *pb.Watermark) bool {
 	for _, visit := range v.joined {
-		if visit.contradicts(watermark) {
+		if visit.isJoined && visit.contradicts(watermark) {
 			return true
 		}
 	}
@@ -289,10 +335,13 @@ func (l *Log) listUnjoinedArrivals(vanished []passage) map[linkKey]unattributedA
 		fingerprints[vanished[index].from.fingerprint] = true
 	}
 	for _, epoch := range l.epochs {
-		for index := 0; index < len(epoch.visits.unjoined) && len(fingerprints) > 0; index++ {
-			if held := &epoch.visits.unjoined[index]; fingerprints[held.fingerprint] && held.event.GetKind() == pb.EventKind_arrive {
-				key := l.makeLinkKey(held.event.GetPeer(), held.flowIndex, held.fingerprint)
-				keys[key] = unattributedArrivals{hasWaitedLong: keys[key].hasWaitedLong || computeMaxReceiveDelay(held.event) > maxJoinLead}
+		for _, run := range epoch.visits.unjoined {
+			for index := 0; index < len(run.records) && len(fingerprints) > 0; index++ {
+				held := &run.records[index]
+				if event := run.events[held.eventIndex]; event.GetKind() == pb.EventKind_arrive && fingerprints[held.fingerprint] {
+					key := l.makeLinkKey(event.GetPeer(), held.flowIndex, held.fingerprint)
+					keys[key] = unattributedArrivals{hasWaitedLong: keys[key].hasWaitedLong || computeMaxReceiveDelay(event) > maxJoinLead}
+				}
 			}
 		}
 	}

@@ -245,8 +245,16 @@ func (l *Log) addRecords(epoch *Epoch, batch *pb.RecordBatch, flowIndexes []uint
 	for index, event := range batch.GetEvents() {
 		headerNumbers[index] = l.outerHeaders.intern(event.GetOuterHeader())
 	}
-	// run gets the new records with consecutive sequence numbers. All runs of the batch share one allocation.
-	run := recordRun{epochIndex: epoch.index}
+	// run gets the new records with consecutive sequence numbers, which all have visit numbers if isVisitRun is set, and
+	// otherwise none has. All runs of the batch share one allocation.
+	run, isVisitRun := recordRun{epochIndex: epoch.index}, false
+	endRun := func() {
+		if isVisitRun {
+			l.addVisitRun(epoch, visitRun{run.firstSequence, run.records, batch.GetEvents()})
+		} else {
+			l.addRun(epoch, run)
+		}
+	}
 	remainingCount := len(batch.GetSequenceDeltas()) + 1
 	// recentCounters has the counter of the latest record of each kind that has a visit number.
 	var recentCounters [pb.EventKind_error + 1]struct {
@@ -257,39 +265,38 @@ func (l *Log) addRecords(epoch *Epoch, batch *pb.RecordBatch, flowIndexes []uint
 		if remainingCount--; epoch.held.contains(row.Sequence) {
 			continue
 		}
-		event := batch.Events[row.EventIndex]
+		event, isVisit := batch.Events[row.EventIndex], row.PacketID.IsVisitNumber()
 		added := storedRecord{time: int64(row.Time), packetID: row.PacketID, size: row.Size, flowIndex: flowIndexes[row.FlowIndex], fingerprint: row.Fingerprint}
 		added.outerHeaderNumber, added.hopLimit = headerNumbers[row.EventIndex], uint8(event.GetHopLimit())
-		if row.PacketID.IsVisitNumber() {
-			if row.FlowCount != 0 {
+		if isVisit {
+			if added.eventIndex = uint16(row.EventIndex); row.FlowCount != 0 {
 				recent := &recentCounters[event.GetKind()]
 				if recent.event != event || recent.flowIndex != added.flowIndex {
 					recent.event, recent.flowIndex, recent.number = event, added.flowIndex, l.counters.intern(epoch, event, added.flowIndex)
 				}
 				added.flowCount, added.counterNumber = uint32(row.FlowCount), recent.number
 			}
-			if !epoch.accounted.contains(row.Sequence) {
-				l.addVisitRecord(epoch, visitRecord{added, row.Sequence, event}, remainingCount)
+			if epoch.accounted.contains(row.Sequence) {
+				continue
 			}
-			continue
+		} else {
+			if eventIndexes[row.EventIndex] == 0 {
+				eventIndexes[row.EventIndex] = l.internEvent(event) + 1
+			}
+			if added.eventIndex = eventIndexes[row.EventIndex] - 1; row.FlowCount != 0 {
+				added.flowCount, added.counterNumber = uint32(row.FlowCount), l.internCounter(epoch, added.eventIndex, added.flowIndex)
+			}
 		}
 		if run.records == nil {
 			run.firstSequence, run.records = row.Sequence, make([]storedRecord, 0, remainingCount)
-		} else if row.Sequence != run.firstSequence+uint32(len(run.records)) {
-			l.addRun(epoch, run)
+		} else if isVisit != isVisitRun || row.Sequence != run.firstSequence+uint32(len(run.records)) {
+			endRun()
 			run.firstSequence, run.records = row.Sequence, run.records[len(run.records):]
 		}
-		if eventIndexes[row.EventIndex] == 0 {
-			eventIndexes[row.EventIndex] = l.internEvent(event) + 1
-		}
-		added.eventIndex = eventIndexes[row.EventIndex] - 1
-		if row.FlowCount != 0 {
-			added.flowCount, added.counterNumber = uint32(row.FlowCount), l.internCounter(epoch, added.eventIndex, added.flowIndex)
-		}
-		run.records = append(run.records, added)
+		run.records, isVisitRun = append(run.records, added), isVisit
 	}
 	if run.records != nil {
-		l.addRun(epoch, run)
+		endRun()
 	}
 }
 
@@ -307,7 +314,7 @@ func (l *Log) addRun(epoch *Epoch, run recordRun) {
 		case event.GetKind() == pb.EventKind_leave && proof.IsTunnel(event.GetLink()):
 			epoch.lastLeaveTime = max(epoch.lastLeaveTime, added.time)
 			if event.GetHasCompactMark() {
-				l.addCompactLeave(epoch, added, (len(run.records)-index)/2)
+				l.addCompactLeave(epoch, added)
 			}
 		case event.GetKind() == pb.EventKind_arrive && event.GetHopIndex() == 0:
 			epoch.lastMarkTime = max(epoch.lastMarkTime, added.time)
