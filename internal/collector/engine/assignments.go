@@ -126,7 +126,7 @@ func (e *Engine) requestAssignments(session *Session) {
 
 // applyMessage takes a message of the primary controller.
 func (e *Engine) applyMessage(message *pb.ControllerMessage, clockOffset time.Duration) {
-	e.directory = mergeDirectory(e.directory, e.controllers.primary.assembleDirectory(message))
+	e.updateDirectory(e.controllers.primary.assembleDirectory(message))
 	if message.GetOutages() != nil {
 		e.reachability.setSharedOutages(message.GetOutages())
 	}

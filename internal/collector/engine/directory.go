@@ -45,29 +45,35 @@ func mergeDirectory(held, received *pb.AgentDirectory) *pb.AgentDirectory {
 	return merged
 }
 
-// groupIndex has the sorted members of each failover group in the directory with directoryID.
+// groupIndex has the sorted members of each failover group in the directory. revision rises with each directory.
 type groupIndex struct {
-	directoryID uint64
-	memberIDs   map[string][]string
+	revision  int
+	memberIDs map[string][]string
 }
 
-// listFailoverGroup is tracer.Config.ListFailoverGroup.
-func (e *Engine) listFailoverGroup(switchID string) []string {
-	name := e.directory.GetFailoverGroups()[switchID]
-	if name == "" {
-		return nil
+// updateDirectory takes a directory, which may be partial or nil.
+func (e *Engine) updateDirectory(received *pb.AgentDirectory) {
+	if received == nil {
+		return
 	}
-	if e.groups.directoryID != e.directory.GetId() {
-		e.groups = groupIndex{e.directory.GetId(), map[string][]string{}}
-		for memberID, group := range e.directory.GetFailoverGroups() {
-			e.groups.memberIDs[group] = append(e.groups.memberIDs[group], memberID)
-		}
-		for _, memberIDs := range e.groups.memberIDs {
-			slices.Sort(memberIDs)
-		}
+	e.directory, e.groups = mergeDirectory(e.directory, received), groupIndex{e.groups.revision + 1, map[string][]string{}}
+	for memberID, group := range e.directory.GetFailoverGroups() {
+		e.groups.memberIDs[group] = append(e.groups.memberIDs[group], memberID)
 	}
-	return e.groups.memberIDs[name]
+	for _, memberIDs := range e.groups.memberIDs {
+		slices.Sort(memberIDs)
+	}
 }
+
+// listFailoverGroup is tracer.Config.ListFailoverGroup. Tracers call it in parallel.
+func (e *Engine) listFailoverGroup(switchID string) []string {
+	if name := e.directory.GetFailoverGroups()[switchID]; name != "" {
+		return e.groups.memberIDs[name]
+	}
+	return nil
+}
+
+func (e *Engine) getGroupRevision() int { return e.groups.revision }
 
 func ensureMap(values map[string]string) map[string]string {
 	if values == nil {

@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"slices"
+	"strconv"
+	"sync"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -19,4 +22,22 @@ func TestPartialDirectoryChangesOnlyItsSwitches(t *testing.T) {
 	if !proto.Equal(held, expected) {
 		t.Errorf("directory = %v, expected %v", held, expected)
 	}
+}
+
+func TestTracersListFailoverGroupsInParallel(t *testing.T) {
+	const groupCount = 10_000
+	directory, e := &pb.AgentDirectory{Id: 1, FailoverGroups: map[string]string{}}, &Engine{}
+	for index := range 2 * groupCount {
+		directory.FailoverGroups[strconv.Itoa(index)] = "group-" + strconv.Itoa(index%groupCount)
+	}
+	e.updateDirectory(directory)
+	var tracers sync.WaitGroup
+	for range 8 {
+		tracers.Go(func() {
+			if memberIDs := e.listFailoverGroup("1"); !slices.Equal(memberIDs, []string{"1", "10001"}) {
+				t.Errorf("memberIDs = %v, expected 1 and 10001", memberIDs)
+			}
+		})
+	}
+	tracers.Wait()
 }

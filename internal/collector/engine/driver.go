@@ -77,7 +77,7 @@ func startDriver(e *Engine, trace *assignedTrace) *driver {
 		Plan: trace.plan, State: trace.state, Version: trace.version, DriverID: e.config.NewID() | 1, SubmitTime: trace.submitTime,
 		IsArmedAhead: e.isArmedAhead, GetBacklogTime: e.getBacklogTime, GetAllowance: e.getAllowance, IsQueueing: e.isQueueing, GetOutage: d.getOutage,
 		ListReachingCollectors: e.ListReachingCollectors, RecordLimit: e.config.RecordLimit, ServedPeriods: trace.servedPeriods,
-		ListFailoverGroup: e.listFailoverGroup, GetMarkRateDivisor: e.getMarkRateDivisor,
+		ListFailoverGroup: e.listFailoverGroup, GetGroupRevision: e.getGroupRevision, GetMarkRateDivisor: e.getMarkRateDivisor,
 		IsInFailedZone: e.reachability.isInFailedZone,
 		CanReturnIDs:   func(grant *pb.Grant, count uint32) bool { return grants.canReturnIDs(trace, grant, count) },
 	})

@@ -19,10 +19,10 @@ const (
 
 // compactLinks follows the links on which packets have the compact mark. Their receivers log them only for a claim.
 type compactLinks struct {
-	// isUsed is set once a status has listed such a departure, and hasNewStatus until the claims reflect the latest statuses.
-	isUsed, hasNewStatus bool
-	claimed              map[claimedDeparture]bool
-	check                deliveryCheck
+	// isUsed is set once a status has listed such a departure, and mayHaveUnclaimed while the claims may not reflect the latest statuses.
+	isUsed, mayHaveUnclaimed bool
+	claimed                  map[claimedDeparture]bool
+	check                    deliveryCheck
 	// needsKeys is set once a hop waits for the keys of the trace's leaves, and hasManyConnections is as in pb.Subscribe.
 	needsKeys, hasManyConnections bool
 }
@@ -33,15 +33,17 @@ type claimedDeparture struct {
 	index            int
 }
 
-// noteStatus notes that a status has come at now.
-func (c *compactLinks) noteStatus(now time.Duration, status *pb.HopStatus) {
+// noteStatus notes that status has come at now, after previous, which may be nil.
+func (c *compactLinks) noteStatus(now time.Duration, previous, status *pb.HopStatus) {
 	for _, departure := range status.GetDepartures() {
 		if departure.GetHasCompactMark() && !c.isUsed {
 			c.isUsed, c.claimed = true, map[claimedDeparture]bool{}
 			c.check = deliveryCheck{startTime: now, stateTime: now}
 		}
 	}
-	c.hasNewStatus = c.isUsed
+	// An epoch only adds departures.
+	c.mayHaveUnclaimed = c.mayHaveUnclaimed || status.GetEpoch() != previous.GetEpoch() || len(status.GetDepartures()) != len(previous.GetDepartures()) ||
+		len(status.GetAddressPeriods())+len(previous.GetAddressPeriods()) > 0
 }
 
 // hasCompactDeparture reports whether a packet is known to have left a switch with the compact mark.
@@ -56,8 +58,9 @@ func (t *Tracer) claimDepartures() {
 	if !t.compact.isUsed {
 		return
 	}
-	for _, s := range t.sessions {
-		if t.compact.hasNewStatus {
+	if t.compact.mayHaveUnclaimed {
+		t.compact.mayHaveUnclaimed = false
+		for _, s := range t.sessions {
 			t.claimDeparturesOf(s)
 		}
 	}
@@ -70,7 +73,6 @@ func (t *Tracer) claimDepartures() {
 			s.requestWatermark(t.now, s.claimTime, false)
 		}
 	}
-	t.compact.hasNewStatus = false
 }
 
 // addClaims adds the claims and the keys that s has not confirmed to request.
@@ -103,6 +105,7 @@ func (t *Tracer) claimDeparturesOf(sender *session) {
 		tuple, err := flow.TupleFromProto(departure.GetFlow())
 		startTime, hasClock := sender.epoch.FindEarliestTime(departure.GetArrivalTime())
 		if o == nil || err != nil || !hasClock {
+			t.compact.mayHaveUnclaimed = true
 			continue
 		}
 		described := &evidence.CompactDeparture{

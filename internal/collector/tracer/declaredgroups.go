@@ -20,9 +20,14 @@ func (t *Tracer) addDeclaredGroups() {
 		return
 	}
 	for _, s := range t.sessions {
-		if s.isAddressed && t.config.ListFailoverGroup != nil {
+		if s.isAddressed && t.config.ListFailoverGroup != nil && s.groupRevision != t.config.GetGroupRevision()+1 {
+			s.groupRevision = t.config.GetGroupRevision() + 1
 			t.addFailoverGroup(t.config.ListFailoverGroup(s.switchID))
 		}
+		if !s.hasNewReport {
+			continue
+		}
+		s.hasNewReport = false
 		for _, period := range slices.Concat(s.status.GetAddressPeriods(), s.epoch.Watermark().GetAddressPeriods()) {
 			if peer, holderID := period.GetPeer(), period.GetHolderSwitchId(); holderID != peer {
 				t.addFailoverGroup([]string{min(peer, holderID), max(peer, holderID)})

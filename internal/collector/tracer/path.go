@@ -105,8 +105,8 @@ func (t *Tracer) updateSession(s *session) {
 		// Requests must still be repeated within the attachment period.
 		s.allowance = min(t.config.GetAllowance(s.switchID), max(0, t.computeAttachmentEnd()-t.now)/4)
 	}
-	if t.config.IsQueueing != nil && t.config.IsQueueing(s.switchID) {
-		s.repeatTime = t.now + timing.answerTimeout
+	if s.unansweredSince != unset || s.fetches.unansweredCount > 0 {
+		t.updateRepeatTime(s)
 	}
 	if s.unansweredSince != unset && s.failure == "" && t.config.GetBacklogTime != nil {
 		// A backlog on the connection or in the collector does not make the switch unreachable.
@@ -129,6 +129,12 @@ func (t *Tracer) updateSession(s *session) {
 	s.isDown = s.isDown || t.links.isSilentOnUnderlay(s)
 	if s.agentEndTime != unset {
 		s.agentEndTime = min(s.agentEndTime, t.now-s.measureOutage(t.now))
+	}
+}
+
+func (t *traceContext) updateRepeatTime(s *session) {
+	if t.config.IsQueueing != nil && t.config.IsQueueing(s.switchID) {
+		s.repeatTime = t.now + timing.answerTimeout
 	}
 }
 

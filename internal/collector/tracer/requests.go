@@ -92,6 +92,7 @@ func (t *Tracer) noteRequest(s *session) {
 		s.retryCount++
 	}
 	s.sent, s.subscribeTime = t.getDesiredSubscription(s), t.now
+	t.updateRepeatTime(s)
 	t.wakeAt(t.computeRetryTime(s))
 }
 

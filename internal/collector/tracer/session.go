@@ -24,6 +24,10 @@ type session struct {
 	hasLostDeliveryCounts bool
 	// isCountingStandby is set if it counts because it may have taken over the address of another switch.
 	isCountingStandby bool
+	// groupRevision is 1 more than the Config.GetGroupRevision at which its failover group was last looked up, or 0.
+	groupRevision int
+	// hasNewReport is set from a status or a batch until its address periods have been followed.
+	hasNewReport bool
 	// hasUnsupportedProtocol is set if the latest status had a version below minAgentProtocolVersion.
 	hasUnsupportedProtocol bool
 	replyCounterCount      int
@@ -187,7 +191,7 @@ func (s *session) acceptStatus(now time.Duration, status *pb.HopStatus, epoch *e
 	}
 	s.hasLostDeliveryCounts = s.hasLostDeliveryCounts || (s.hasDelivered && previous != nil && previous.GetEpoch() != status.GetEpoch())
 	s.status, s.statusTime, s.lastReceiveTime, s.epoch = status, now, now, epoch
-	s.statusCount++
+	s.statusCount, s.hasNewReport = s.statusCount+1, true
 	if !s.hasAnswered(s.unansweredSince) {
 		return
 	}
@@ -204,6 +208,8 @@ func (s *session) acceptStatus(now time.Duration, status *pb.HopStatus, epoch *e
 // they were held, and asking for the missing ones again would double the work of the drain. See journal/backlog-drain.md.
 func (s *session) acceptBatch(now time.Duration, batch *pb.RecordBatch) (delay time.Duration) {
 	s.lastReceiveTime, s.isOnPath = now, s.isOnPath || len(batch.GetSequenceDeltas()) > 0
+	// Records can let an earlier watermark pass.
+	s.hasNewReport = true
 	f := &s.fetches
 	if batch.GetWatermark() != nil {
 		f.unansweredCount = 0

@@ -51,6 +51,8 @@ type Config struct {
 	ListReachingCollectors func(switchID string) []string
 	// ListFailoverGroup, if set, returns the sorted members of the failover_group of switchID. It never modifies a result.
 	ListFailoverGroup func(switchID string) []string
+	// GetGroupRevision is set with it, and returns a number that changes whenever one of its results does.
+	GetGroupRevision func() int
 	// CanReturnIDs, if set, reports whether a controller would take back the last count IDs of grant, which are proven unused.
 	CanReturnIDs func(grant *pb.Grant, count uint32) bool
 	// RecordLimit, unless it is 0, bounds the records that each hop sends before Admit.
@@ -211,7 +213,7 @@ func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.Hop
 		s.claimTime = t.now
 		t.analysis.noteChange(moderateChange)
 	}
-	t.compact.noteStatus(t.now, status)
+	t.compact.noteStatus(t.now, s.status, status)
 	t.analysis.noteChange(t.analyzer.classifyStatus(s, status))
 	t.analysis.noteReport(t.now, switchID)
 	t.endLocalFailure(s)

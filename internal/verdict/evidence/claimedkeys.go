@@ -94,7 +94,7 @@ func (l *Log) ClaimKeys(epoch *Epoch) {
 
 // HasOpenClaims reports whether e has yet to confirm a claim or a key. e may be nil.
 func (e *Epoch) HasOpenClaims() bool {
-	return e != nil && (len(e.claims.keys.open) > 0 || len(e.ListOpenClaims()) > 0)
+	return e != nil && (len(e.claims.keys.open) > 0 || e.claims.hasUnconfirmed)
 }
 
 // ListOpenKeys returns Subscribe.claimed_keys and Subscribe.claimed_key_count for epoch.

@@ -52,6 +52,8 @@ type claimState struct {
 	recordCount uint32
 	// revision rises with each change of requested, and with new keys.
 	revision int
+	// hasUnconfirmed is set while a claim of requested is not confirmed.
+	hasUnconfirmed bool
 }
 
 // addClaimStatuses reports whether status has confirmed anything new. Each pb.ClaimStatus stays true, so their order does not matter.
@@ -66,6 +68,9 @@ func (e *Epoch) addClaimStatuses(status *pb.HopStatus) (hasChanged bool) {
 			c.statuses = map[uint64]*pb.ClaimStatus{}
 		}
 		c.statuses[confirmed.GetClaimId()], c.recordCount, hasChanged = confirmed, max(c.recordCount, confirmed.GetRecordCount()), true
+	}
+	if hasChanged {
+		c.hasUnconfirmed = slices.ContainsFunc(c.requested, func(requested claim) bool { return !c.isConfirmed(requested.message) })
 	}
 	return e.addKeyStatus(status) || hasChanged
 }
@@ -86,7 +91,7 @@ func (e *Epoch) requestClaim(departure *CompactDeparture) *pb.Claim {
 	if since := e.clock.FindTimeBefore(departure.StartTime); since < found.message.GetSince() {
 		// A request that has the earlier message may not have been sent yet.
 		if found.message = found.copyMessage(since - claimMargin); !c.isConfirmed(found.message) {
-			c.revision++
+			c.revision, c.hasUnconfirmed = c.revision+1, true
 		}
 	}
 	return found.message
@@ -156,7 +161,7 @@ func (c *claimState) isConfirmed(message *pb.Claim) bool {
 
 // ListOpenClaims returns the claims that e has not confirmed. e may be nil.
 func (e *Epoch) ListOpenClaims() (messages []*pb.Claim) {
-	if e == nil {
+	if e == nil || !e.claims.hasUnconfirmed {
 		return nil
 	}
 	for _, requested := range e.claims.requested {
