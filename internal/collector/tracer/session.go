@@ -86,6 +86,7 @@ type session struct {
 	subscribeTime time.Duration
 	requests      reportRequests
 	fetches       fetchState
+	schedule      statusSchedule
 }
 
 // reportRequests are the reports that the trace asks for. Each Advance states them anew.

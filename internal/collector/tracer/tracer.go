@@ -303,7 +303,7 @@ func (t *Tracer) isQuiet() bool {
 		return !t.isWriting() && t.now+2*timing.quietTick < t.computeAttachmentEnd() && t.now >= t.attachment.startTime+timing.quietTick &&
 			!t.hasSession(func(s *session) bool { return !s.isReleased && !s.hasLongOutage() })
 	}
-	return t.phase == marking && t.analyzer.looksHealthy() && len(t.origins) == 1 && !t.plan.GetTraceReplies() && !t.compact.isUsed &&
+	return t.phase == marking && t.analyzer.looksHealthy() && len(t.origins) == 1 && !t.plan.GetTraceReplies() && !t.compact.needsKeys &&
 		!t.isWriting() && t.now >= t.watchedUntil && t.now+timing.quietTick < t.deadline-2*timing.proofTime &&
 		t.origins[0].isOpen() && t.nics.isKnownBusy(t.origins[0], t.now+timing.quietTick) &&
 		!t.hasSession(func(s *session) bool {
