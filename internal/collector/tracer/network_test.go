@@ -296,7 +296,7 @@ func (n *network) advance() {
 		s := n.switches[request.SwitchID[1]-'0']
 		for _, subscribe := range request.Message.GetSubscribes() {
 			if n.dropsClaims != nil && n.dropsClaims(s) {
-				subscribe.Claims = nil
+				subscribe.Claims, subscribe.InitialClaims = nil, nil
 			}
 		}
 		n.AfterFunc(messageDelay, func() {
