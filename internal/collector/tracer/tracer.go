@@ -210,8 +210,10 @@ func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.Hop
 		return err
 	}
 	if t.log.GetCompactRevision() != revision {
-		s.claimTime = t.now
-		t.analysis.noteChange(moderateChange)
+		// The first status of a hint confirms its initial claims, which no analysis has waited for.
+		if s.claimTime = t.now; s.status != nil || s.isOnPath {
+			t.analysis.noteChange(moderateChange)
+		}
 	}
 	t.compact.noteStatus(t.now, s.status, status)
 	t.analysis.noteChange(t.analyzer.classifyStatus(s, status))
