@@ -110,6 +110,7 @@ func (t *Tracer) claimDeparturesOf(sender *session) {
 		}
 		described := &evidence.CompactDeparture{
 			Origin: o.Origin, SenderID: sender.switchID, Flow: tuple, PacketID: departure.GetPacketId(), HopIndex: departure.GetHopIndex(), StartTime: startTime,
+			Sender: sender.epoch,
 		}
 		if key.receiver == nil {
 			t.log.RequestInitialClaim(receiver.switchID, described)

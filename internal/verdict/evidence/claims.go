@@ -25,6 +25,8 @@ type CompactDeparture struct {
 	// Origin has marked the packet.
 	Origin   *pb.Origin
 	SenderID string
+	// Sender is the epoch that logged the packet. Only an initial claim needs it.
+	Sender   *Epoch
 	Flow     flow.Tuple
 	PacketID uint32
 	// HopIndex is that of the sender.
@@ -205,6 +207,8 @@ func (s *summarizer) withholdUnclaimed(vanished []passage) []passage {
 		return vanished
 	}
 	unjoinedKeys := s.log.listUnjoinedArrivals(vanished)
+	// claimedStarts has, for each kind of leave, the earliest start that the other receivers have been asked to cover.
+	claimedStarts := map[[3]uint16]int64{}
 	return slices.DeleteFunc(vanished, func(mark passage) bool {
 		departure, isCompact := s.describeCompactLeave(mark)
 		unjoined, hasUnjoinedEqual := unjoinedKeys[s.log.makeLinkKey(s.getLoggingSwitchID(mark.from), mark.from.flowIndex, mark.from.fingerprint)]
@@ -213,7 +217,12 @@ func (s *summarizer) withholdUnclaimed(vanished []passage) []passage {
 			return hasUnjoinedEqual
 		}
 		receiver := s.findHop(s.log.events[mark.from.eventIndex].GetPeer())
-		if s.isMissedAt(receiver, mark) {
+		kind := [3]uint16{mark.from.epochIndex, mark.from.eventIndex, mark.from.flowIndex}
+		if startTime, isClaimed := claimedStarts[kind]; (!isClaimed || departure.StartTime < startTime) && s.isMissedAt(receiver, mark) {
+			// A switch that has restarted may get its claim only for a later mark.
+			if len(s.log.restartedSwitchIDs) == 0 {
+				claimedStarts[kind] = departure.StartTime
+			}
 			for other := range s.listOtherReceivers(departure.SenderID, receiver) {
 				s.checkClaim(other, &departure)
 			}
@@ -270,7 +279,7 @@ func (s *summarizer) describeCompactLeave(mark passage) (departure CompactDepart
 	return CompactDeparture{
 		Origin: s.getOrigin(fact.FindGrant(s.evidence.GetGrants(), mark.packetID)), SenderID: s.getLoggingSwitchID(mark.from),
 		Flow: s.log.tuples[mark.from.flowIndex], PacketID: uint32(mark.packetID), HopIndex: event.GetHopIndex(), StartTime: s.findVisitStart(mark),
-		fingerprint: mark.from.fingerprint,
+		Sender: s.log.epochs[mark.from.epochIndex], fingerprint: mark.from.fingerprint,
 	}, true
 }
 

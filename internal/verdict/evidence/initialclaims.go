@@ -10,8 +10,9 @@ import (
 // it goes with the first request, and starts early by a margin. If the status shows that to be too late, a claim follows as usual.
 
 const (
-	// initialClaimMargin covers the dial and the round trip of the first request.
-	initialClaimMargin = int64(250 * time.Millisecond)
+	// The margin has roundTripFactor times the sender's latest round trip, for that of the first request and its dial. A longer one
+	// would copy more visits of other traces, which can be taken for those of equal packets.
+	roundTripFactor, maxRoundTripMargin = 3, int64(250 * time.Millisecond)
 	// maxInitialClaimCount bounds those at one switch, which are in addition to its maxNarrowClaimCount.
 	maxInitialClaimCount = 16
 )
@@ -30,13 +31,19 @@ func (l *Log) RequestInitialClaim(switchID string, departure *CompactDeparture) 
 		claims = append(claims, buildClaim(departure, false))
 		l.initialClaims[switchID], found = claims, &claims[len(claims)-1]
 	}
-	found.message.Since = min(found.message.GetSince(), departure.StartTime)
+	found.message.Since = min(found.message.GetSince(), departure.StartTime-claimMargin-min(roundTripFactor*departure.Sender.measureRoundTrip(), maxRoundTripMargin))
+}
+
+// measureRoundTrip returns the width of the latest clock sample of e, whose clock must be known.
+func (e *Epoch) measureRoundTrip() int64 {
+	samples := e.facts.GetClockSamples()
+	return max(0, computeWidth(samples[len(samples)-1]))
 }
 
 // ListInitialClaims returns Subscribe.initial_claims for a request to switchID at requestTime.
 func (l *Log) ListInitialClaims(switchID string, requestTime time.Duration) (messages []*pb.Claim) {
 	for _, initial := range l.initialClaims[switchID] {
-		messages = append(messages, initial.copyMessage(initial.message.GetSince()-initialClaimMargin-int64(requestTime)))
+		messages = append(messages, initial.copyMessage(initial.message.GetSince()-int64(requestTime)))
 	}
 	return messages
 }
