@@ -18,9 +18,11 @@ func (l *Log) findForeignSendTime(previous *visitMatch, startTime, endTime int64
 	departure := &CompactDeparture{
 		SenderID: l.events[arrival.eventIndex].GetPeer(), Flow: l.tuples[arrival.flowIndex], StartTime: startTime, fingerprint: arrival.fingerprint,
 	}
-	if epoch.claims.findClaim(departure) == nil || len(previous.link.arrivals) > len(previous.link.leaves) ||
-		slices.ContainsFunc(epoch.visits.unjoined, func(held visitRecord) bool {
-			return held.fingerprint == arrival.fingerprint && held.event.GetKind() == pb.EventKind_arrive
+	if findClaim(epoch.claims.requested, departure) == nil || len(previous.link.arrivals) > len(previous.link.leaves) ||
+		slices.ContainsFunc(epoch.visits.unjoined, func(run visitRun) bool {
+			return slices.ContainsFunc(run.records, func(held storedRecord) bool {
+				return held.fingerprint == arrival.fingerprint && run.events[held.eventIndex].GetKind() == pb.EventKind_arrive
+			})
 		}) {
 		return previous.foreignEndTime, false
 	}
