@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,10 +27,12 @@ const (
 	// A severe backlog that persists at minOmittingDivisor stops the fingerprints until there has been none for omissionTime.
 	minOmittingDivisor, omissionTime = 16, time.Second
 	maxMarkRateDivisor               = 64
-	// The divisor is halved after a time without a backlog, which doubles whenever that brings the backlog back.
-	minRecoveryTime, maxRecoveryTime = 2 * time.Second, 16 * time.Second
-	// It also rises while a backlog drains. Down to twice the divisor at which that began, it is halved after overshootRecoveryTime.
-	overshootRecoveryTime = 500 * time.Millisecond
+	// A backlog below severeBacklog counts only if standingCheckCount checks in a row find it. One from a short stall drains sooner.
+	standingCheckCount = 4
+	// The divisor is halved after a time in which no backlog has needed it. That time doubles whenever the divisor must rise again
+	// within relapseFactor times as long. Down to twice the divisor at which the latest backlog began, it is minRecoveryTime.
+	minRecoveryTime, maxRecoveryTime = 500 * time.Millisecond, 8 * time.Second
+	relapseFactor                    = 4
 )
 
 // backlogLevel is how full a receive queue has been. The divisor is at least 1 shifted left by it.
@@ -58,6 +61,8 @@ type loadMonitor struct {
 	// The agent had logged recordCount records at checkTime.
 	checkTime   time.Duration
 	recordCount uint64
+	// recentLevels are those of the latest checks, oldest first.
+	recentLevels [standingCheckCount]backlogLevel
 	// The divisor is 1 shifted left by divisorExponent. hasRecovered is set if its latest change, at changeTime, lowered it.
 	divisorExponent                                 int
 	hasRecovered                                    bool
@@ -110,7 +115,7 @@ func (a *Agent) checkLoad() {
 		m.omissionEndTime = now + omissionTime
 	}
 	m.omitsFingerprints.Store(now < m.omissionEndTime)
-	if m.adjustDivisor(now, level, recordRate); m.divisorExponent != previousExponent || m.divisorExponent > 0 && now >= m.sendTime+divisorRepeatInterval {
+	if m.adjustDivisor(now, m.findStandingLevel(level), recordRate); m.divisorExponent != previousExponent || m.divisorExponent > 0 && now >= m.sendTime+divisorRepeatInterval {
 		m.sendTime = now
 		for _, s := range a.sessions {
 			s.queueRefusal(&pb.HopStatus{MarkRateDivisor: 1 << m.divisorExponent})
@@ -123,20 +128,27 @@ func (a *Agent) checkLoad() {
 	}
 }
 
+// findStandingLevel adds level, that of a new check, and returns the one that counts.
+func (m *loadMonitor) findStandingLevel(level backlogLevel) backlogLevel {
+	copy(m.recentLevels[:], m.recentLevels[1:])
+	m.recentLevels[standingCheckCount-1] = level
+	if level == severeBacklog || !slices.Contains(m.recentLevels[:], noBacklog) {
+		return level
+	}
+	return noBacklog
+}
+
 func (m *loadMonitor) adjustDivisor(now time.Duration, level backlogLevel, recordRate float64) {
 	isRaised := m.divisorExponent > 0 && !m.hasRecovered
 	if isRaised && now < m.changeTime+maxResponseTime {
 		recordRate = min(recordRate, m.expectedRate)
 	}
-	isRelapse := level != noBacklog && m.hasRecovered && now < m.changeTime+m.recoveryTime
 	neededExponent := int(level)
 	switch {
 	case level == severeBacklog && (!isRaised || now >= m.changeTime+divisorSettlingTime):
 		neededExponent = max(neededExponent, m.divisorExponent+2)
 	case level == severeBacklog:
 		neededExponent = max(neededExponent, m.divisorExponent)
-	case isRelapse:
-		neededExponent = max(neededExponent, m.divisorExponent+1)
 	}
 	if neededExponent >= m.divisorExponent && 2*recordRate >= minLoadRecordRate {
 		m.backlogTime = now
@@ -146,7 +158,7 @@ func (m *loadMonitor) adjustDivisor(now time.Duration, level backlogLevel, recor
 		if !isRaised {
 			m.insufficientExponent = m.divisorExponent
 		}
-		if isRelapse {
+		if m.hasRecovered && now < m.changeTime+relapseFactor*m.recoveryTime {
 			m.recoveryTime = min(2*m.recoveryTime, maxRecoveryTime)
 		} else if m.divisorExponent == 0 {
 			m.recoveryTime = minRecoveryTime
@@ -164,7 +176,7 @@ func (m *loadMonitor) adjustDivisor(now time.Duration, level backlogLevel, recor
 // getRecoveryTime returns the time without a backlog after which the current divisor is halved.
 func (m *loadMonitor) getRecoveryTime() time.Duration {
 	if m.divisorExponent > m.insufficientExponent+1 {
-		return overshootRecoveryTime
+		return minRecoveryTime
 	}
 	return m.recoveryTime
 }

@@ -71,6 +71,29 @@ func TestDivisorRisesAgainWhileMarksKeepOverflowingTheQueue(t *testing.T) {
 	})
 }
 
+func TestStallsThatDrainAtOnceSlowNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, callCount := newCompactFixture(t), 0
+		if divisors := f.listDivisors(3*time.Second, 5000, func() {
+			if callCount++; callCount%30 < 8 {
+				f.NoteReceiveBacklog(0.3)
+			}
+		}); len(divisors) > 0 {
+			t.Errorf("divisors = %v, expected none", divisors)
+		}
+	})
+}
+
+func TestShortBacklogDoesNotKeepTheDivisorOfAnOverflow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newCompactFixture(t)
+		f.listDivisors(100*time.Millisecond, 20000, func() { f.NoteReceiveBacklog(1) })
+		if divisors := f.listDivisors(3*time.Second, 5000, func() { f.NoteReceiveBacklog(0.2) }); len(divisors) == 0 || divisors[len(divisors)-1] != 2 {
+			t.Errorf("divisors = %v, expected a return to 2", divisors)
+		}
+	})
+}
+
 func TestPersistentBacklogStopsTheFingerprintsAndSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newCompactFixture(t)
