@@ -58,7 +58,7 @@ func (a *Agent) findConnections(point countingPoint, packet *Packet) iter.Seq2[*
 	return func(yield func(*flowSlot[connection], flowKey) bool) {
 		locator := locateConnection(&packet.Flow, packet.EchoIdentifier)
 		filterBits := locator.getFilterBits()
-		for _, level := range a.connections.getLevels() {
+		for level := a.connections.newestLevel.Load(); level != nil; level = level.next.Load() {
 			if !level.mayContain(locator, filterBits) {
 				continue
 			}

@@ -75,7 +75,7 @@ func (c *discardCounts) describe(initialValues []uint64) (messages []*pb.Discard
 // countFlowDiscard counts packet at each flow counter with its tuple. It takes no lock.
 func (a *Agent) countFlowDiscard(portName string, drop *Drop, packet *Packet) {
 	locator := locatePacketFlow(packet)
-	for _, level := range a.flowCounters.getLevels() {
+	for level := a.flowCounters.newestLevel.Load(); level != nil; level = level.next.Load() {
 		if !level.mayContain(locator, locator.getFilterBits()) {
 			continue
 		}

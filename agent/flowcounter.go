@@ -89,7 +89,7 @@ type flowCount struct {
 func (a *Agent) findFlowSlot(point *countingPoint, packet *Packet) (*flowSlot[flowCounter], flowKey) {
 	locator := locatePacketFlow(packet)
 	filterBits := locator.getFilterBits()
-	for _, level := range a.flowCounters.getLevels() {
+	for level := a.flowCounters.newestLevel.Load(); level != nil; level = level.next.Load() {
 		if !level.mayContain(locator, filterBits) {
 			continue
 		}

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"iter"
-	"slices"
 	"sync/atomic"
 )
 
@@ -62,13 +61,19 @@ func (s *flowSlot[Entry]) startGeneration() {
 // tableLevel is a hash table with linear probing behind a Bloom filter. A packet reads one word of the filter, and then
 // usually at most one cache line of slots.
 type tableLevel[Entry any] struct {
+	// next is the level that was created before this one. The first four fields fill one cache line.
+	next atomic.Pointer[tableLevel[Entry]]
 	// filter has the bits of each locator in the word for its first slot.
 	filter []atomic.Uint64
 	// The length of slots is a power of 2.
 	slots []flowSlot[Entry]
+	// inlineFilter is the filter of the smallest level.
+	inlineFilter [minLevelSlotCount / slotsPerFilterWord]atomic.Uint64
 	// details has an element for each slot.
 	details    []slotDetails
 	entryCount int
+	// The padding to 128 bytes aligns a level with the cache lines.
+	_ [32]byte
 }
 
 // slotDetails is the part of a slot that only writers use.
@@ -82,9 +87,9 @@ type slotDetails struct {
 // flowTable finds entries without a lock. Writers hold the agent's mutex. An entry never moves: the table grows by a
 // new level, and a level ends with its last entry. Rehashing was rejected, because a marked packet would wait for it.
 type flowTable[Entry any] struct {
-	// levels is nil while the table is empty. The newest level comes first.
-	levels     atomic.Pointer[[]*tableLevel[Entry]]
-	entryCount int
+	// newestLevel is nil while the table is empty.
+	newestLevel atomic.Pointer[tableLevel[Entry]]
+	entryCount  int
 }
 
 // slotReference is the position of an entry in a flowTable.
@@ -151,14 +156,7 @@ func (l *tableLevel[Entry]) rebuildFilterWord(filterIndex int) {
 	l.filter[filterIndex].Store(word)
 }
 
-func (t *flowTable[Entry]) isEmpty() bool { return t.levels.Load() == nil }
-
-func (t *flowTable[Entry]) getLevels() []*tableLevel[Entry] {
-	if levels := t.levels.Load(); levels != nil {
-		return *levels
-	}
-	return nil
-}
+func (t *flowTable[Entry]) isEmpty() bool { return t.newestLevel.Load() == nil }
 
 // add inserts entry with a packet count of 0. key must not be 0.
 func (t *flowTable[Entry]) add(locator, key flowKey, entry *Entry) slotReference[Entry] {
@@ -182,17 +180,19 @@ func (t *flowTable[Entry]) add(locator, key flowKey, entry *Entry) slotReference
 
 // findOrCreateLevel prefers the newest level, so that the smaller ones become empty.
 func (t *flowTable[Entry]) findOrCreateLevel() *tableLevel[Entry] {
-	levels, slotCount := t.getLevels(), minLevelSlotCount
-	for _, level := range levels {
+	slotCount := minLevelSlotCount
+	for level := t.newestLevel.Load(); level != nil; level = level.next.Load() {
 		if minSlotsPerEntry*(level.entryCount+1) <= len(level.slots) {
 			return level
 		}
 		slotCount = min(max(slotCount, levelGrowth*len(level.slots)), maxLevelSlotCount)
 	}
-	created := &tableLevel[Entry]{
-		filter: make([]atomic.Uint64, slotCount/slotsPerFilterWord), slots: make([]flowSlot[Entry], slotCount), details: make([]slotDetails, slotCount),
+	created := &tableLevel[Entry]{slots: make([]flowSlot[Entry], slotCount), details: make([]slotDetails, slotCount)}
+	if created.filter = created.inlineFilter[:]; slotCount > minLevelSlotCount {
+		created.filter = make([]atomic.Uint64, slotCount/slotsPerFilterWord)
 	}
-	t.levels.Store(new(append([]*tableLevel[Entry]{created}, levels...)))
+	created.next.Store(t.newestLevel.Load())
+	t.newestLevel.Store(created)
 	return created
 }
 
@@ -206,10 +206,13 @@ func (t *flowTable[Entry]) remove(removed slotReference[Entry]) {
 		}
 	}
 	level.rebuildFilterWord(level.getFilterIndex(locator))
-	level.entryCount--
-	if t.entryCount--; t.entryCount == 0 {
-		t.levels.Store(nil)
-	} else if level.entryCount == 0 {
-		t.levels.Store(new(slices.DeleteFunc(slices.Clone(t.getLevels()), func(other *tableLevel[Entry]) bool { return other == level })))
+	t.entryCount--
+	if level.entryCount--; level.entryCount == 0 {
+		link := &t.newestLevel
+		for link.Load() != level {
+			link = &link.Load().next
+		}
+		// A reader that is in level still finds the older ones.
+		link.Store(level.next.Load())
 	}
 }

@@ -128,9 +128,10 @@ func TestFilterRejectsMostOtherFlows(t *testing.T) {
 	exact, passedCount := findShape(new(tuple.Selector())), 0
 	for index, entry := range entries {
 		key := exact.computeKey(makeKeyInput(entry.scope, &tuple))
-		isPassed := slices.ContainsFunc(table.getLevels(), func(level *tableLevel[selectorEntry[int, int]]) bool {
-			return level.mayContain(key, key.getFilterBits())
-		})
+		isPassed := false
+		for level := table.newestLevel.Load(); level != nil; level = level.next.Load() {
+			isPassed = isPassed || level.mayContain(key, key.getFilterBits())
+		}
 		if entry.userCount > 0 && !isPassed {
 			t.Fatalf("the filter rejects entry %d, which is in the table", index)
 		} else if entry.userCount == 0 && isPassed {

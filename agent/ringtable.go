@@ -66,7 +66,7 @@ func (t *ringTable) findRings(tuple *flow.Tuple) (rings [2]*fingerprintRing) {
 
 func (t *ringTable) findRing(key flowKey, tuple *flow.Tuple, isWholeNetwork bool) *fingerprintRing {
 	filterBits := key.getFilterBits()
-	for _, level := range t.getLevels() {
+	for level := t.newestLevel.Load(); level != nil; level = level.next.Load() {
 		if !level.mayContain(key, filterBits) {
 			continue
 		}

@@ -44,11 +44,11 @@ func (e *selectorEntry[Qualifier, Value]) matches(scope uint32, tuple *flow.Tupl
 // findSlots yields each slot that has a key of scope and tuple, with that key.
 func (t *selectorTable[Qualifier, Value]) findSlots(scope uint32, tuple *flow.Tuple) iter.Seq2[*flowSlot[selectorEntry[Qualifier, Value]], flowKey] {
 	return func(yield func(*flowSlot[selectorEntry[Qualifier, Value]], flowKey) bool) {
-		input, shapes, levels := makeKeyInput(scope, tuple), t.getShapes(), t.getLevels()
+		input, shapes := makeKeyInput(scope, tuple), t.getShapes()
 		for index := range shapes {
 			key := shapes[index].computeKey(input)
 			filterBits := key.getFilterBits()
-			for _, level := range levels {
+			for level := t.newestLevel.Load(); level != nil; level = level.next.Load() {
 				if !level.mayContain(key, filterBits) {
 					continue
 				}
