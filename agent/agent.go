@@ -188,14 +188,16 @@ type Agent struct {
 	// isMemoryReleased is set when a later agent may use Config.RecordMemory.
 	isMemoryReleased bool
 	stepCount        int
-	probes           probeQueue
-	traces           map[mark.Tag]*trace
-	endedEpochs      map[mark.Tag][]*endedEpoch
-	chunks           chunkPool
-	removals         removalHistory
-	corruptMarks     []corruptSpan
-	held             heldVisits
-	sentKeys         sentKeys
+	// prefetchSum keeps the compiler from removing the reads of prefetch.go.
+	prefetchSum  int
+	probes       probeQueue
+	traces       map[mark.Tag]*trace
+	endedEpochs  map[mark.Tag][]*endedEpoch
+	chunks       chunkPool
+	removals     removalHistory
+	corruptMarks []corruptSpan
+	held         heldVisits
+	sentKeys     sentKeys
 	// openFollowers has samplers that follow deliveries, and wait for untranslated replies.
 	openFollowers map[followerKey][]*sampler
 	sessions      []*Session

@@ -230,10 +230,12 @@ func (a *Agent) addToRings(end tunnelEnd, packet *Packet, omitsLastSegment, isCl
 	if a.rings.isEmpty() || a.config.FingerprintRings != nil {
 		return
 	}
-	rings := a.rings.findRings(&packet.Flow)
-	if rings == [2]*fingerprintRing{} {
-		return
+	if rings := a.rings.findRings(&packet.Flow); rings != [2]*fingerprintRing{} {
+		a.addToFoundRings(rings, end, packet, omitsLastSegment, isClaimed)
 	}
+}
+
+func (a *Agent) addToFoundRings(rings [2]*fingerprintRing, end tunnelEnd, packet *Packet, omitsLastSegment, isClaimed bool) {
 	entry := FingerprintEntry{
 		Time: packet.Time, SegmentCount: cmp.Or(packet.SegmentCount, 1), SegmentPayloadSize: packet.SegmentPayloadSize,
 		ConnectionKey: fingerprint.ComputeConnectionKey(&packet.Flow), IsClaimed: isClaimed,

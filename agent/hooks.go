@@ -157,8 +157,10 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 	var visit Visit
 	if packet.HasCompactMark && a.config.HasCompactMarks {
 		described := packet.resolveFingerprint()
-		visit = a.arriveCompact(makeArrival(peer, link, packet), &described)
-		if a.keepFingerprints(tunnelEnd{peer: peer}, &described, visit.IsMarked()); visit.IsMarked() {
+		var ring *fingerprintRing
+		if visit, ring = a.arriveCompact(makeArrival(peer, link, packet), &described); ring != nil {
+			a.addToFoundRings([2]*fingerprintRing{ring}, tunnelEnd{peer: peer}, &described, false, true)
+		} else if a.keepFingerprints(tunnelEnd{peer: peer}, &described, visit.IsMarked()); visit.IsMarked() {
 			a.keepClaimedArrival(peer, &described)
 		}
 	} else {
@@ -206,6 +208,7 @@ func (a *Agent) logTunnelArrival(peer string, link pb.Link, encodedMark []byte, 
 		return newVisit(nil, parsed)
 	}
 	visit := newVisit(t, parsed)
+	a.prefetchSum = t.prefetchLog()
 	a.appendRecord(visit, makeArrival(peer, link, packet), counted, packet)
 	if parsed.Flush {
 		a.requestWatermark(t)

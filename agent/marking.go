@@ -116,6 +116,7 @@ func (a *Agent) offerToGroups(matches []groupMatch, now time.Duration, counted *
 
 // markPacket gives packet the next ID of s and logs its arrival, if s and the switch may mark now.
 func (a *Agent) markPacket(s *sampler, counted flowCount, packet *Packet) Visit {
+	a.prefetchSum = s.trace.prefetchLog()
 	now := a.now()
 	if a.closed || !s.canMark() || now < max(s.slotTime, time.Duration(a.nextMarkTime.Load())) {
 		return Visit{}

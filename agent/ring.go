@@ -67,12 +67,13 @@ type fingerprintRing struct {
 	scope FingerprintScope
 	// current is the block that is being filled.
 	current atomic.Pointer[ringBlock]
-	missed  missedPeriod
+	// userCount is guarded by the agent's mutex.
+	userCount int
+	missed    missedPeriod
 
 	// The agent's mutex guards the other fields.
 	position  slotReference[fingerprintRing]
 	listIndex int
-	userCount int
 	// installation is live from the start, and has no rule ID, if the ring needs no rule.
 	installation installation
 	// waitingUsers are the traces that get a status when the installation has a result.

@@ -23,6 +23,9 @@ const (
 // visitSeries holds visits with one tuple and peer, which claim alone matches. No trace has named a key of their pair.
 type visitSeries struct {
 	claim *claim
+	// trace is that of claim, and ring that of the pair, if it has been found.
+	trace *trace
+	ring  *fingerprintRing
 	// visits has count entries from firstIndex on, oldest first. Its length is a power of 2.
 	visits            []seriesVisit
 	firstIndex, count int
@@ -84,15 +87,17 @@ func (a *Agent) findOrStartSeries(arrival *event, counted flowCount, packet *Pac
 	if counter == nil || counter.traceCount == 0 || counter.isIrregular || !packet.fitsSeries() {
 		return nil
 	}
-	if s := counter.series; s != nil && (s.claim.isReleased || s.claim.trace.claims.requiresKeys) {
-		a.endSeries(s)
+	if s := counter.series; s != nil {
+		if a.prefetchSum = s.prefetchVisit() + s.trace.prefetchLog(); s.claim.isReleased || s.trace.claims.requiresKeys {
+			a.endSeries(s)
+		}
 	}
 	shared := *arrival
 	if shared.receiveDelayExponent = 0; counter.series == nil {
 		a.startSeries(heldRecord{event: shared, counted: counted, packet: *packet})
 	}
 	s := counter.series
-	if s == nil || s.records[0].event != shared || s.claim.trace.claims.visitCount == maxVisitCount || a.updateKeyRequirement(s.claim.trace, 1, now) {
+	if s == nil || s.records[0].event != shared || s.trace.claims.visitCount == maxVisitCount || a.updateKeyRequirement(s.trace, 1, now) {
 		return nil
 	}
 	return s
@@ -110,7 +115,7 @@ func (a *Agent) startSeries(arrive heldRecord) {
 	if pair.keys != nil {
 		return
 	}
-	s := &visitSeries{claim: groups[0].claims[0], visits: make([]seriesVisit, minSeriesLength), pair: pair, recordCount: 1}
+	s := &visitSeries{claim: groups[0].claims[0], trace: groups[0].claims[0].trace, visits: make([]seriesVisit, minSeriesLength), pair: pair, recordCount: 1}
 	if lastIndex := len(h.freeSeriesNumbers) - 1; lastIndex >= 0 {
 		s.number, h.freeSeriesNumbers = h.freeSeriesNumbers[lastIndex], h.freeSeriesNumbers[:lastIndex]
 	} else {
@@ -123,7 +128,7 @@ func (a *Agent) startSeries(arrive heldRecord) {
 
 // addSeriesVisit holds and logs the arrival of packet.
 func (a *Agent) addSeriesVisit(s *visitSeries, arrival *event, counted flowCount, packet *Packet, now time.Duration) Visit {
-	h, t := &a.held, s.claim.trace
+	h, t := &a.held, s.trace
 	if s.count == len(s.visits) {
 		if s.count == maxSeriesLength || h.seriesCapacity+s.count > maxSeriesCapacity || h.hasExpired(s.getVisit(0), now) {
 			a.removeOldestVisit(s, now)
@@ -139,6 +144,17 @@ func (a *Agent) addSeriesVisit(s *visitSeries, arrival *event, counted flowCount
 	s.count++
 	a.appendRecord(s.claim.makeVisit(added.visitNumber), *arrival, counted, packet)
 	return Visit{tag: mark.Tag(added.id), fields: compactField | s.number}
+}
+
+// findSeriesRing returns the ring of the pair of s, or nil unless that is the only one which the agent keeps for its packets.
+func (a *Agent) findSeriesRing(s *visitSeries) *fingerprintRing {
+	if a.rings.wholeNetworkCount.Load() > 0 || a.config.FingerprintRings != nil {
+		return nil
+	}
+	if s.ring == nil || s.ring.userCount == 0 {
+		s.ring = a.rings.findRings(&s.records[0].packet.Flow)[0]
+	}
+	return s.ring
 }
 
 // addSeriesOutcome holds and logs record as the outcome of visit, and reports whether s could take it.
@@ -161,10 +177,10 @@ func (a *Agent) addSeriesOutcome(s *visitSeries, visit *seriesVisit, record *hel
 	visit.outcomeIndex, visit.earlierRequestCount = index, record.request.earlierCount
 	visit.times[1], visit.flowCounts[1], visit.fingerprints[1], visit.sizes[1] = a.now(), record.counted.value, record.packet.Fingerprint, record.packet.Size
 	if a.isFollowed(&record.event, &record.packet) {
-		a.followHeldDelivery(s.claim.trace, record.event.peer, record, false)
+		a.followHeldDelivery(s.trace, record.event.peer, record, false)
 	}
 	a.appendRecord(s.claim.makeVisit(visit.visitNumber), record.event, record.counted, &record.packet)
-	s.claim.trace.outline.replaceVisitNumber(visit.visitNumber, s.claim.packetID)
+	s.trace.outline.replaceVisitNumber(visit.visitNumber, s.claim.packetID)
 	return true
 }
 
