@@ -99,31 +99,31 @@ func (a *Agent) rotateSentKeys() {
 }
 
 // arriveCompact counts packet for its flow and holds its arrival. The result is unmarked if the agent cannot hold it. packet
-// has no Fingerprinter. ring, unless it is nil, is the only one that covers packet.
-func (a *Agent) arriveCompact(arrival event, packet *Packet) (visit Visit, ring *fingerprintRing) {
+// has no Fingerprinter.
+func (a *Agent) arriveCompact(arrival event, packet *Packet) Visit {
 	arrival.hopLimit = packet.HopLimit
 	counted := a.countVisit(Visit{}, countingPoint{kind: pb.EventKind_arrive, peer: arrival.peer}, packet)
 	a.lockForHook()
 	defer a.unlock()
 	if a.closed {
-		return Visit{}, nil
+		return Visit{}
 	}
 	now := a.now()
 	if s := a.findOrStartSeries(&arrival, counted, packet, now); s != nil {
-		return a.addSeriesVisit(s, &arrival, counted, packet, now), a.findSeriesRing(s)
+		return a.addSeriesVisit(s, &arrival, counted, packet, now)
 	}
 	held := a.addHeldVisit(arrival.peer, packet, now)
 	if held == nil {
-		return Visit{}, nil
+		return Visit{}
 	}
-	visit = Visit{tag: mark.Tag(held.id), fields: compactField}
+	visit := Visit{tag: mark.Tag(held.id), fields: compactField}
 	if !held.isClaimed() {
 		visit.fields |= unclaimedField
 	}
 	record := heldRecord{event: arrival, counted: counted, packet: *packet}
 	a.completeRecord(&record, held.isClaimed())
 	a.holdRecord(held, &record)
-	return visit, nil
+	return visit
 }
 
 // holdOutcome adds a leave or a discard to the held visit. The fingerprint of a leave to a tunnel is resolved.

@@ -119,6 +119,9 @@ func (a *Agent) answerQueries(t *trace, watermark *pb.Watermark, done func()) {
 		}
 		done()
 	}
+	if queue := a.rings.queue.Load(); queue != nil && slices.ContainsFunc(dueQueries, func(query *fingerprintQuery) bool { return query.answer == nil }) {
+		a.moveQueuedEntries(queue, func() {})
+	}
 	scans := a.planScans(t, dueQueries)
 	if len(scans) == 0 {
 		finish()

@@ -14,7 +14,7 @@ import (
 // A trace uses at most maxTraceRingCount rings at one switch, of which maxTracePairRingCount are those of address pairs.
 const maxTracePairRingCount, maxTraceRingCount = 32, 64
 
-// Fingerprinter computes the fingerprint of a packet on demand, so that the packets of an untraced flow are not hashed.
+// Fingerprinter computes the fingerprint of a packet on demand, so that most packets of untraced flows are not hashed.
 type Fingerprinter interface {
 	// ComputeFingerprint returns the result of fingerprint.Compute. It may be called with the agent's mutex held.
 	ComputeFingerprint() uint32
@@ -230,12 +230,19 @@ func (a *Agent) addToRings(end tunnelEnd, packet *Packet, omitsLastSegment, isCl
 	if a.rings.isEmpty() || a.config.FingerprintRings != nil {
 		return
 	}
-	if rings := a.rings.findRings(&packet.Flow); rings != [2]*fingerprintRing{} {
-		a.addToFoundRings(rings, end, packet, omitsLastSegment, isClaimed)
+	var rings [2]*fingerprintRing
+	var queueKey flowKey
+	queue := a.rings.queue.Load()
+	isDirect := queue == nil
+	if !isDirect {
+		queueKey, isDirect = a.rings.findQueueKey(&packet.Flow)
 	}
-}
-
-func (a *Agent) addToFoundRings(rings [2]*fingerprintRing, end tunnelEnd, packet *Packet, omitsLastSegment, isClaimed bool) {
+	if isDirect {
+		rings = a.rings.findRings(&packet.Flow)
+	}
+	if queueKey == 0 && rings == [2]*fingerprintRing{} {
+		return
+	}
 	entry := FingerprintEntry{
 		Time: packet.Time, SegmentCount: cmp.Or(packet.SegmentCount, 1), SegmentPayloadSize: packet.SegmentPayloadSize,
 		ConnectionKey: fingerprint.ComputeConnectionKey(&packet.Flow), IsClaimed: isClaimed,
@@ -250,6 +257,9 @@ func (a *Agent) addToFoundRings(rings [2]*fingerprintRing, end tunnelEnd, packet
 		entry.SegmentCount--
 	}
 	linkKey := computeLinkKey(end, &packet.Flow)
+	if queueKey != 0 && !queue.push(queueKey, linkKey, &entry) {
+		rings = a.rings.findRings(&packet.Flow)
+	}
 	for _, ring := range rings {
 		if ring != nil && (entry.Fingerprint == 0 || !a.appendToRing(ring, linkKey, &entry)) {
 			ring.missed.extend(entry.Time, entry.Time)

@@ -157,10 +157,8 @@ func (a *Agent) ArriveFromTunnel(peer string, link pb.Link, encodedMark []byte, 
 	var visit Visit
 	if packet.HasCompactMark && a.config.HasCompactMarks {
 		described := packet.resolveFingerprint()
-		var ring *fingerprintRing
-		if visit, ring = a.arriveCompact(makeArrival(peer, link, packet), &described); ring != nil {
-			a.addToFoundRings([2]*fingerprintRing{ring}, tunnelEnd{peer: peer}, &described, false, true)
-		} else if a.keepFingerprints(tunnelEnd{peer: peer}, &described, visit.IsMarked()); visit.IsMarked() {
+		visit = a.arriveCompact(makeArrival(peer, link, packet), &described)
+		if a.keepFingerprints(tunnelEnd{peer: peer}, &described, visit.IsMarked()); visit.IsMarked() {
 			a.keepClaimedArrival(peer, &described)
 		}
 	} else {

@@ -32,13 +32,7 @@ func (t *trace) prefetchLog() (sum int) {
 }
 
 // prefetchVisit reads what the next visit of s needs, apart from the log.
-func (s *visitSeries) prefetchVisit() (sum int) {
-	if ring := s.ring; ring != nil {
-		block := ring.current.Load()
-		if index := int(block.takenCount.Load()); index < len(block.entries) {
-			sum += int(block.entries[index].segments.Load())
-		}
-	}
+func (s *visitSeries) prefetchVisit() int {
 	arrive, outcome := &s.records[0], &s.records[1]
-	return sum + int(s.getVisit(s.count).id) + int(s.claim.hopIndex) + int(arrive.packet.Flow.Network+outcome.packet.Flow.Network) + len(outcome.event.peer)
+	return int(s.getVisit(s.count).id) + int(s.claim.hopIndex) + int(arrive.packet.Flow.Network+outcome.packet.Flow.Network) + len(outcome.event.peer)
 }

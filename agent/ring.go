@@ -67,13 +67,12 @@ type fingerprintRing struct {
 	scope FingerprintScope
 	// current is the block that is being filled.
 	current atomic.Pointer[ringBlock]
-	// userCount is guarded by the agent's mutex.
-	userCount int
-	missed    missedPeriod
+	missed  missedPeriod
 
 	// The agent's mutex guards the other fields.
 	position  slotReference[fingerprintRing]
 	listIndex int
+	userCount int
 	// installation is live from the start, and has no rule ID, if the ring needs no rule.
 	installation installation
 	// waitingUsers are the traces that get a status when the installation has a result.

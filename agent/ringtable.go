@@ -22,6 +22,8 @@ type ringTable struct {
 	flowTable[fingerprintRing]
 	// wholeNetworkCount spares a packet the second lookup while no ring covers a whole network.
 	wholeNetworkCount atomic.Int32
+	// queue is nil while there are few rings.
+	queue atomic.Pointer[ringQueue]
 	// list has each ring at its listIndex.
 	list      []*fingerprintRing
 	sizeBytes int
@@ -119,6 +121,7 @@ func (a *Agent) createRing(scope FingerprintScope, key flowKey) *fingerprintRing
 		table.wholeNetworkCount.Add(1)
 	}
 	ring.position = table.add(key, key, ring)
+	a.updateRingQueue()
 	if a.config.HooksAllPackets && a.config.FingerprintRings == nil {
 		ring.installation.state, ring.installation.liveSince = ruleLive, a.now()
 	} else {
@@ -161,6 +164,7 @@ func (a *Agent) releaseRing(ring *fingerprintRing, user *trace) {
 	if lastIndex == 0 {
 		stopTimer(&table.refillTimer)
 		table.refills = timequeue.Queue[*fingerprintRing]{}
+		a.updateRingQueue()
 	}
 }
 

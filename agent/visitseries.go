@@ -23,9 +23,8 @@ const (
 // visitSeries holds visits with one tuple and peer, which claim alone matches. No trace has named a key of their pair.
 type visitSeries struct {
 	claim *claim
-	// trace is that of claim, and ring that of the pair, if it has been found.
+	// trace is that of claim.
 	trace *trace
-	ring  *fingerprintRing
 	// visits has count entries from firstIndex on, oldest first. Its length is a power of 2.
 	visits            []seriesVisit
 	firstIndex, count int
@@ -144,17 +143,6 @@ func (a *Agent) addSeriesVisit(s *visitSeries, arrival *event, counted flowCount
 	s.count++
 	a.appendRecord(s.claim.makeVisit(added.visitNumber), *arrival, counted, packet)
 	return Visit{tag: mark.Tag(added.id), fields: compactField | s.number}
-}
-
-// findSeriesRing returns the ring of the pair of s, or nil unless that is the only one which the agent keeps for its packets.
-func (a *Agent) findSeriesRing(s *visitSeries) *fingerprintRing {
-	if a.rings.wholeNetworkCount.Load() > 0 || a.config.FingerprintRings != nil {
-		return nil
-	}
-	if s.ring == nil || s.ring.userCount == 0 {
-		s.ring = a.rings.findRings(&s.records[0].packet.Flow)[0]
-	}
-	return s.ring
 }
 
 // addSeriesOutcome holds and logs record as the outcome of visit, and reports whether s could take it.
