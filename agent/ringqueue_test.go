@@ -29,9 +29,9 @@ func newRingQueueFixture(t *testing.T) *fixture {
 	return f
 }
 
-// askRing returns the answer about the packets of one ring so far.
-func (f *fixture) askRing(ringIndex int, fingerprint uint32, end time.Duration) *pb.FingerprintAnswer {
-	query := makeQuery(fingerprint, 1, end)
+// askRing returns the answer about the packets with the fingerprint 7 in one ring.
+func (f *fixture) askRing(ringIndex int, end time.Duration) *pb.FingerprintAnswer {
+	query := makeQuery(7, 1, end)
 	query.Flow = makeRingPacket(ringIndex, 0).Flow.Proto()
 	return f.ask(query)[0]
 }
@@ -50,10 +50,10 @@ func TestQueryCountsQueuedFingerprintsOnce(t *testing.T) {
 				})
 			}
 			// This query moves entries while the hooks write others.
-			f.askRing(0, 7, time.Second)
+			f.askRing(0, time.Second)
 			writers.Wait()
 			now := time.Second + time.Duration(round)*100*time.Millisecond
-			if answer, expected := f.askRing(round, 7, now), uint64((round+1)*5*writerCount); answer.GetPacketCount() != expected || !isComplete(answer, 1) {
+			if answer, expected := f.askRing(round, now), uint64((round+1)*5*writerCount); answer.GetPacketCount() != expected || !isComplete(answer, 1) {
 				t.Fatalf("round %d: answer = %v, expected a complete count of %d", round, answer, expected)
 			}
 			f.advance(100 * time.Millisecond)
@@ -80,7 +80,7 @@ func TestOnlyTheRingThatMissesAQueuedPacketIsIncomplete(t *testing.T) {
 			f := newRingQueueFixture(t)
 			miss(f)
 			f.receiveUnmarked(makeRingPacket(1, 7))
-			if missed, other := f.askRing(0, 7, time.Second), f.askRing(1, 7, time.Second); isComplete(missed, time.Second) || !isComplete(other, 1) || other.GetPacketCount() != 1 {
+			if missed, other := f.askRing(0, time.Second), f.askRing(1, time.Second); isComplete(missed, time.Second) || !isComplete(other, 1) || other.GetPacketCount() != 1 {
 				t.Errorf("%s: answers = %v and %v, expected an incomplete one and a complete count of 1", name, missed, other)
 			}
 		})
@@ -96,7 +96,7 @@ func TestRingOfAWholeNetworkHasThePacketsOfQueuedPairs(t *testing.T) {
 		f.receiveUnmarked(makeRingPacket(queuedRingCount, 7))
 		f.session.Handle(&pb.CollectorMessage{Releases: []*pb.Release{{Tag: 1000}}})
 		for _, ringIndex := range []int{0, queuedRingCount} {
-			if answer := f.askRing(ringIndex, 7, 2*time.Second); answer.GetPacketCount() != 1 || !isComplete(answer, 2*time.Second) {
+			if answer := f.askRing(ringIndex, 2*time.Second); answer.GetPacketCount() != 1 || !isComplete(answer, 2*time.Second) {
 				t.Errorf("pair %d: answer = %v, expected a complete count of 1", ringIndex, answer)
 			}
 		}
