@@ -9,6 +9,7 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"github.com/curiocloud/hoptrace/agent"
+	"github.com/curiocloud/hoptrace/internal/datapath/linux/hooks"
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/nftrace"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
@@ -63,7 +64,9 @@ func (d *datapath) refineDrop(drop *agent.Drop, v *visit, held *heldDrop, name s
 		drop.Reason, drop.Detail = pb.DropReason_tunnel_error, fmt.Sprintf("no tunnel interface is up on UDP port %d", held.DestinationPort)
 		return
 	}
-	if name != unspecifiedReason {
+	if name == hooks.NeighborFailureReason {
+		drop.Detail = "no reply to ARP or neighbor discovery"
+	} else if name != unspecifiedReason {
 		drop.Detail = "kernel reason " + name
 	}
 	if isOuter && drop.Detail != "" {

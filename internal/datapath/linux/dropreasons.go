@@ -35,7 +35,7 @@ var dropReasons = func() map[string]pb.DropReason {
 		pb.DropReason_rate_limit:          {meterReason},
 		pb.DropReason_spoof_check:         {"MAC_INVALID_SOURCE"},
 		pb.DropReason_no_route:            {"IP_INNOROUTES", "IP_OUTNOROUTES", "IP_INADDRERRORS"},
-		pb.DropReason_no_neighbor:         {"NEIGH_CREATEFAIL", "NEIGH_FAILED", "NEIGH_QUEUEFULL", "NEIGH_DEAD"},
+		pb.DropReason_no_neighbor:         {"NEIGH_CREATEFAIL", hooks.NeighborFailureReason, "NEIGH_QUEUEFULL", "NEIGH_DEAD"},
 		pb.DropReason_ttl_expired:         {"OPENVSWITCH_11"},
 		pb.DropReason_mtu_exceeded:        {"PKT_TOO_BIG"},
 		pb.DropReason_malformed:           {"IP_INHDR", "PKT_TOO_SMALL", "HDR_TRUNC", "IPV6_BAD_EXTHDR", "IPV6_TOO_MANY_EXTHDRS", "SKB_BAD_GSO"},

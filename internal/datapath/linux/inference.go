@@ -1,8 +1,6 @@
 package linux
 
 import (
-	"net"
-	"net/netip"
 	"slices"
 
 	"github.com/vishvananda/netlink"
@@ -24,8 +22,6 @@ func inferCause(v *visit, held *heldDrop) *agent.Drop {
 	case !held.hasOwnHeader() || held.InterfaceIndex == v.arrival.InterfaceIndex:
 	case uint32(held.Size) > held.MTU && held.HasRoute == 0:
 		return &agent.Drop{Reason: pb.DropReason_mtu_exceeded, MTU: held.MTU}
-	case held.Version == 6 && held.HasRoute != 0 && lacksNeighbor(int(held.InterfaceIndex), held.packet.Flow.Destination):
-		return &agent.Drop{Reason: pb.DropReason_no_neighbor}
 	}
 	return &agent.Drop{Reason: pb.DropReason_unknown}
 }
@@ -40,17 +36,5 @@ func hasDelayControl(interfaceIndex int) bool {
 	return slices.ContainsFunc(qdiscs, func(qdisc netlink.Qdisc) bool {
 		statistics := qdisc.Attrs().Statistics
 		return slices.Contains(delayControlTypes, qdisc.Type()) && statistics != nil && statistics.Queue != nil && statistics.Queue.Drops > 0
-	})
-}
-
-// lacksNeighbor reports whether the next hop to destination, an IPv6 address behind the interface, does not answer.
-func lacksNeighbor(interfaceIndex int, destination netip.Addr) bool {
-	nextHop := net.IP(destination.AsSlice())
-	if routes, err := netlink.RouteGet(nextHop); err == nil && len(routes) > 0 && routes[0].LinkIndex == interfaceIndex && routes[0].Gw != nil {
-		nextHop = routes[0].Gw
-	}
-	neighbors, _ := netlink.NeighList(interfaceIndex, unix.AF_INET6) // Without them the drop has no reason.
-	return slices.ContainsFunc(neighbors, func(neighbor netlink.Neigh) bool {
-		return neighbor.IP.Equal(nextHop) && neighbor.State&(unix.NUD_FAILED|unix.NUD_INCOMPLETE) != 0
 	})
 }

@@ -22,6 +22,7 @@ const (
 	maxHeaderCopyCount       = 1 << 13
 	maxRequestCount          = 1 << 16
 	maxCompactKeyCount       = 1 << 19
+	maxDropCallerCount       = 1 << 10
 )
 
 // tables are the eBPF maps.
@@ -46,6 +47,8 @@ type tables struct {
 	compactKeys *ebpf.Map
 	// ringEntries has the entries of each ring of fingerprints in turn.
 	fingerprintScopes, ringEntries *ebpf.Map
+	// dropCallers has 1 for each address that calls kfree_skb from one of neighborQueueFunctions, and 0 for the others so far.
+	dropCallers, symbolFormat *ebpf.Map
 	// These have values for each CPU.
 	matches, options, transmissions, linkRates, segmentStates, parserOffsets *ebpf.Map
 
@@ -87,6 +90,8 @@ func (h *Hooks) createTables(config Config) (err error) {
 		requests:           create(describeTable[requestKey, uint64]("requests", ebpf.LRUHash, maxRequestCount, 0)),
 		headerCopies:       create(describeTable[headerCopyKey, headerCopy]("header_copies", ebpf.LRUHash, maxHeaderCopyCount, 0)),
 		compactKeys:        create(describeTable[compactKey, compactKeyUse]("compact_keys", ebpf.Hash, maxCompactKeyCount, onDemand)),
+		dropCallers:        create(describeTable[uint64, uint64]("drop_callers", ebpf.Hash, maxDropCallerCount, 0)),
+		symbolFormat:       create(describeTable[uint32, [len(symbolFormat)]byte]("symbol_format", ebpf.Array, 1, unix.BPF_F_RDONLY_PROG)),
 		segmentStates:      create(describeTable[uint32, segmentState]("segments", ebpf.PerCPUArray, 1, 0)),
 		parserOffsets:      create(describeTable[uint32, uint64]("offsets", ebpf.PerCPUArray, 1, 0)),
 		shapes:             create(describeTable[uint32, portShapes]("shapes", ebpf.Hash, maxInterfaceCount, onDemand)),
@@ -102,6 +107,9 @@ func (h *Hooks) createTables(config Config) (err error) {
 		transmissions:      create(describeTable[uint32, transmission]("transmit", ebpf.PerCPUArray, transmissionCount, 0)),
 	}
 	if err != nil {
+		return err
+	}
+	if err := h.storeSymbolFormat(); err != nil {
 		return err
 	}
 	shared, err := mapTable[globals](h, h.tables.globals)

@@ -194,6 +194,7 @@ func (a assembler) readDropReason() bpf.Memory {
 			a.Set(reason, bpf.Constant(k.findReason("QDISC_DROP")))
 		})
 	}
+	a.recognizeNeighborFailure(reason)
 	return reason
 }
 
