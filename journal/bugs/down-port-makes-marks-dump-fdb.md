@@ -10,4 +10,6 @@
 
 **Test.** `TestFloodCheckDoesNotListTheForwardingDatabase` counts allocations beside 2,000 entries. The listing made 6,183.
 
-**Still open.** A bridge with `vlan_filtering` is still listed. Its entries have a VLAN, which the events lack, and a lookup without it would report a flood for every known address.
+**With `vlan_filtering`** the entries have a VLAN, which the events lack, and a lookup without it would report a flood for every known address. The agent lists such a database once, at the first mark that needs it, and then
+reads the kernel's notifications. It lists again if their socket has overflowed, or after 5 s if entries changed during the listing, which can then skip others. `TestForwardingDatabaseFollowsTheKernel` and the test above cover
+that on a bridge without VLANs, because the test machine's kernel has no VLAN filtering. The cost is one map entry for each address.

@@ -25,17 +25,6 @@ func getDestinationAddress(event *hooks.Event) hardwareAddress {
 
 func (a hardwareAddress) isUnicast() bool { return a[0]&1 == 0 }
 
-type forwardingKey struct {
-	bridgeIndex int
-	address     hardwareAddress
-}
-
-// forwardingDatabase has the port index of each address that the Linux bridges knew at readTime. entries is nil if they could not be read.
-type forwardingDatabase struct {
-	entries  map[forwardingKey]int
-	readTime time.Duration
-}
-
 // lookUpForwardingEntry returns the port that the bridge with bridgeIndex has for address without a VLAN, or unix.ENOENT.
 func lookUpForwardingEntry(bridgeIndex int, address hardwareAddress) (portIndex int, err error) {
 	request := nl.NewNetlinkRequest(unix.RTM_GETNEIGH, 0)
@@ -78,19 +67,8 @@ func (d *datapath) findForwardingEntry(bridge *bridgeLayout, address hardwareAdd
 		portIndex, err := lookUpForwardingEntry(bridge.index, address)
 		return portIndex, err == nil || errors.Is(err, unix.ENOENT)
 	}
-	// A lookup needs the frame's VLAN, which no event has. One reading of the database serves all earlier events.
-	if d.forwarding.readTime < eventTime {
-		d.forwarding = forwardingDatabase{readTime: d.clock.Now()}
-		if listed, err := netlink.NeighList(0, unix.AF_BRIDGE); err == nil {
-			d.forwarding.entries = map[forwardingKey]int{}
-			for _, entry := range listed {
-				if len(entry.HardwareAddr) == len(address) {
-					d.forwarding.entries[forwardingKey{entry.MasterIndex, hardwareAddress(entry.HardwareAddr)}] = entry.LinkIndex
-				}
-			}
-		}
-	}
-	return d.forwarding.entries[forwardingKey{bridge.index, address}], d.forwarding.entries != nil
+	portIndex, err := d.forwarding.findPort(forwardingKey{bridge.index, address}, eventTime)
+	return portIndex, err == nil
 }
 
 // noteFlood sets the isFlooded and the downIndexes of v from event, which packet describes.
