@@ -32,6 +32,14 @@ type RequestTracker interface {
 	HasUnrequestedPackets(ruleID uint64) bool
 }
 
+// CompetitorCounter is part of an Offload whose samplers can match the same packets. Without it, the lost marks of one trace pass for
+// unmarked packets in another.
+type CompetitorCounter interface {
+	// ReadCompetition returns the most samplers of other traces that one packet of the live rule has matched, and the rule's matches
+	// that those have marked, with their siblings.
+	ReadCompetition(ruleID uint64) (samplerCount uint32, takenCount uint64)
+}
+
 // QueueDropCounter is part of an Offload that counts the packets which a full queue drops just before a counter of leaves. Without
 // it, a hop is not named for a loss that meets no mark.
 type QueueDropCounter interface {
@@ -73,8 +81,8 @@ type offerState struct {
 	drawCount uint64
 	// arrivedCount counts the marks for which ArriveMarked has been called.
 	arrivedCount uint32
-	// siblingCount is the sum of their Packet.SiblingCount.
-	siblingCount uint64
+	// siblingCount is the sum of their Packet.SiblingCount. takenCount is that of CompetitorCounter.
+	siblingCount, takenCount uint64
 	// matchedCount, and markableCount of those, were read at pollTime. hasTraffic is set if markableCount had grown since
 	// the reading before.
 	hasTraffic                  bool

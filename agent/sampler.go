@@ -133,6 +133,10 @@ func (a *Agent) countMatchedPackets(s *sampler) uint64 {
 		s.matchedCount, _ = s.sumWatches()
 	case a.isOffloaded(s):
 		s.matchedCount = max(s.matchedCount, a.config.Offload.CountMatches(s.installation.rule.ID))
+		if counter, isCounter := a.config.Offload.(CompetitorCounter); isCounter {
+			samplerCount, takenCount := counter.ReadCompetition(s.installation.rule.ID)
+			s.competingCount, s.offer.takenCount = max(s.competingCount, samplerCount), max(s.offer.takenCount, takenCount)
+		}
 	}
 	return s.matchedCount
 }
@@ -156,9 +160,10 @@ func (s *sampler) countCompetitors() uint32 {
 
 func (a *Agent) describeSampler(s *sampler, now time.Duration) *pb.SamplerStatus {
 	a.copyStalls(s, now)
+	matchedCount := a.countMatchedPackets(s)
 	status := &pb.SamplerStatus{
 		SamplerId: s.id, State: s.state, Error: s.errorText, HasRefusedGrant: s.hasRefusedGrant, MarkedCount: s.markedCount, MarkLimit: s.markLimit,
-		MatchedCount: a.countMatchedPackets(s), WindowUsed: int64(s.computeWindowUsed(now)), SiblingCount: s.offer.siblingCount,
+		MatchedCount: matchedCount, WindowUsed: int64(s.computeWindowUsed(now)), SiblingCount: s.offer.siblingCount + s.offer.takenCount,
 		CompetingTraceCount: s.countCompetitors(), DisplacedCount: s.displacedCount + s.countDisplaced(now, 0), Stalls: encodeStalls(s.stalls),
 	}
 	if a.describeMatches(s, status); s.follower != nil {

@@ -3875,7 +3875,7 @@ components:
             - string
           title: sibling_count
           format: int64
-          description: Those of matched_count that shared a buffer with a marked packet. See Event.sibling_count.
+          description: Those of matched_count that shared a buffer with a marked packet, or at a Linux agent were marked by another trace. See Event.sibling_count.
       title: SamplerStatus
       additionalProperties: false
     hoptrace.v1.SentTunnel:

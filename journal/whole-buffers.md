@@ -25,7 +25,7 @@ The two TTLs lie outside the compact mark's range. A receiver of 0.4.0 would oth
 
 ## Cost
 
-- Up to 44 unmarked segments for each mark cross the underlay with another outer TTL. They are neither logged nor delayed. An underlay that drops by TTL would drop them with the marked one.
+- Up to 44 unmarked segments for each mark cross the underlay with another outer TTL. They are neither logged nor delayed. An underlay that drops by TTL would drop them with the marked one, so the path is [tested first](ttl-filters.md).
 - The PSH rule favors the tail of a burst, so the share of lost marks overstates a tail drop.
 - Tunnels with a TTL from 129 to 160 or from 224 to 254 carry no marks of buffers.
 - A gateway between two tunnels cannot pass on the mark of a single segment that its receive offload has merged, unless a rule selects it. With bursts of a guest without segmentation offload, 0, 1 and 1 of 40 marks

@@ -22,7 +22,7 @@ type controlPause struct {
 	endTime       time.Duration
 }
 
-// countAltered returns the marked packets of o and their siblings, which are no controls.
+// countAltered returns the marked packets of o and their siblings, which can include the marks of competing traces and are no controls.
 func (o *origin) countAltered() uint64 {
 	return uint64(o.sampler.GetMarkedCount()) + o.sampler.GetSiblingCount()
 }

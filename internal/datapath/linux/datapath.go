@@ -64,7 +64,8 @@ type datapath struct {
 	senders     agentprocess.SenderTable
 	outages     agentprocess.OutageLog
 
-	liveness livenessChecks
+	liveness        livenessChecks
+	lifetimeFilters *lifetimeFilters
 	// flushMutex is held during a flush of events.
 	flushMutex sync.Mutex
 
@@ -134,6 +135,7 @@ func run(ctx context.Context, c *config, process *agentprocess.Process) (err err
 		return err
 	}
 	d.paths = pathmtu.NewTable(pathmtu.Config{MinMTU: int(c.minUnderlayMTU), Now: d.clock.Now, StorePath: d.hooks.SetPeer, Logger: d.logger})
+	d.lifetimeFilters = newLifetimeFilters(d.clock.Now, d.hooks.SetFilteredLifetimes)
 	if d.events, err = d.hooks.NewEventReader(); err != nil {
 		return err
 	}
@@ -191,6 +193,7 @@ func (d *datapath) runDatapath(ctx context.Context, listenPort uint16) error {
 	group.Go(func() error { return d.runConnectionChecks(ctx, listenPort) })
 	group.Go(func() error { return d.runPortNameChecks(ctx) })
 	group.Go(func() error { return d.paths.Run(ctx) })
+	group.Go(func() error { return d.lifetimeFilters.runTests(ctx) })
 	group.Go(func() error { return d.runKeyExpiry(ctx) })
 	group.Go(func() error { return d.runDropCollections(ctx) })
 	err := group.Wait()

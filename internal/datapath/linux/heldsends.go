@@ -14,7 +14,7 @@ import (
 )
 
 // heldSend is a send whose record waits for a check of its path or of its port, or for an earlier one of its trace.
-// If the MTU has fallen, the mark may have caused the packet's loss, and its record would blame the link.
+// If the MTU has fallen, or the path filters by TTL, the mark may have caused the packet's loss, and its record would blame the link.
 type heldSend struct {
 	logged      agent.Visit
 	arrivalTime time.Duration
@@ -25,6 +25,8 @@ type heldSend struct {
 	portIndex   uint32
 	peerAddress netip.Addr
 	sentMark    [mark.Size]byte
+	// outerLifetime is the outer TTL of the packet, and ordinaryLifetime that of its tunnel.
+	outerLifetime, ordinaryLifetime uint8
 	// copiedVisit is set for one of several copies. Its record must not be taken for the only one, so it follows the drops.
 	copiedVisit *visit
 	// vxlanVisit is set for a send by VXLAN, whose driver copies a frame to all its peers if it knows none for the destination.
@@ -53,12 +55,16 @@ func (d *datapath) confirmSend(send *heldSend) pathmtu.SendState {
 	case send.link == pb.Link_geneve && send.sentMark != [mark.Size]byte{}:
 		return d.paths.ConfirmSend(send.peerAddress, send.packet.Size, send.packet.Time)
 	}
+	if send.packet.HasCompactMark {
+		return d.lifetimeFilters.confirmSend(send)
+	}
 	return pathmtu.SendConfirmed
 }
 
 // addSend records event, a send of v, or leaves it to releaseSends. The caller holds visitMutex.
 func (d *datapath) addSend(v *visit, event *hooks.Event, packet *agent.Packet, peer string, link pb.Link) {
 	send := heldSend{logged: v.logged, arrivalTime: v.packet.Time, packet: *packet, peer: peer, link: link, peerAddress: event.Peer.Get(), sentMark: event.SentMark}
+	send.outerLifetime, send.ordinaryLifetime = event.OuterLifetime, event.OrdinaryLifetime
 	if underlay := d.view.Load().interfaces[event.InterfaceIndex]; event.Link != 0 && underlay != nil {
 		send.packet.OuterHeader = &agent.OuterHeader{
 			Source: event.GetOuterSource(), Destination: send.peerAddress, SourcePort: event.OuterSourcePort, InterfaceName: underlay.InterfaceName,

@@ -210,7 +210,7 @@ func (d *datapath) applyTopology() error {
 		d.tracer.RemovePort(port)
 	}
 	d.countReceiveDrops(roles)
-	err = errors.Join(err, d.paths.SetPeers(pathMTUs, d.hooks.SetPeers))
+	err = errors.Join(err, d.paths.SetPeers(pathMTUs, d.hooks.SetPeers), d.lifetimeFilters.retainPeers(view.peers))
 	d.senders.SetPeers(view.peers, d.clock.Now())
 	return err
 }

@@ -45,6 +45,8 @@ func (d *datapath) refreshLimitations(refreshError error) {
 				"TCP buffers of segmentation offload leave without a mark.", "Give the tunnel interfaces a fixed TTL from 32 to 128, such as 64.")
 		}
 	}
+	addIfSet(pb.LimitationTopic_topic_ttl, d.lifetimeFilters.describeFilters(view.peers), "Packets in plain VXLAN and full-size packets leave for those peers without a mark.",
+		"Let the underlay and the peers' firewalls pass tunnel packets and ICMP echoes with a TTL of up to 224.")
 	for _, outage := range d.ListOutages() {
 		if outage.End == 0 {
 			addIfSet(pb.LimitationTopic_topic_host, "the underlay interface "+outage.InterfaceName+" is set down",

@@ -187,6 +187,16 @@ func (d *datapath) CountUnmarkable(ruleID uint64) (count uint64) {
 	return count
 }
 
+// ReadCompetition implements agent.CompetitorCounter.
+func (d *datapath) ReadCompetition(ruleID uint64) (samplerCount uint32, takenCount uint64) {
+	d.rules.update(func() {
+		if sampler := d.rules.samplers[ruleID]; sampler != nil {
+			samplerCount, takenCount = sampler.ReadCompetition()
+		}
+	})
+	return samplerCount, takenCount
+}
+
 // HasUnrequestedPackets implements agent.RequestTracker.
 func (d *datapath) HasUnrequestedPackets(ruleID uint64) (hasPackets bool) {
 	d.rules.update(func() {

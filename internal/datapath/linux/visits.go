@@ -144,6 +144,10 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 		d.paths.NoteMarkedPacket(event.Peer.Get())
 		return
 	}
+	if event.Kind == hooks.PathInUse {
+		d.lifetimeFilters.notePathUse(event.Peer.Get(), event.OrdinaryLifetime)
+		return
+	}
 	view := d.view.Load()
 	if event.Kind == hooks.Overflowed {
 		d.recordBacklogDrop(view, event)
@@ -172,6 +176,7 @@ func (d *datapath) handleEvent(event *hooks.Event) {
 	}
 	switch {
 	case event.Kind == hooks.Marked:
+		d.hooks.NoteCompetitors(event)
 		v = d.openVisit(event, &packet, &visit{tag: carried.Tag, logged: d.tracer.ArriveMarked(carried, &packet)})
 	case event.Kind == hooks.Arrived && isForeign:
 		d.hooks.ClaimFingerprint(event)

@@ -16,8 +16,7 @@ func (s *summarizer) doubtFinalLoss(link *suspectLink) {
 	if hasRecovered || link.hasCheck(pb.MarkCheck_marks_stripped) || (link.hasCheck(pb.MarkCheck_nothing_arrived) && !s.carriesOnlyUnmarked(link)) {
 		return
 	}
-	if !slices.ContainsFunc(link.vanished, func(mark passage) bool { return mark.from.isProvenLost() }) ||
-		s.missesUnmarkedAfterAnchor(link) || s.missesUnmarkedByRequest(link) {
+	if !slices.ContainsFunc(link.vanished, func(mark passage) bool { return mark.from.isProvenLost() }) || s.losesUnmarkedPackets(link) {
 		return
 	}
 	for _, mark := range link.vanished {
@@ -25,6 +24,23 @@ func (s *summarizer) doubtFinalLoss(link *suspectLink) {
 			mark.from.setMarkCheck(pb.MarkCheck_marks_unchecked)
 		}
 	}
+}
+
+// losesUnmarkedPackets reports whether the counts of link miss a packet that no trace has marked. The marks of a competing trace
+// are among the flow's other packets, and only a sender that counts all marks tells them apart.
+func (s *summarizer) losesUnmarkedPackets(link *suspectLink) bool {
+	if !s.hasCompetingTrace() {
+		return s.missesUnmarkedAfterAnchor(link) || s.missesUnmarkedByRequest(link)
+	}
+	last := link.vanished[len(link.vanished)-1]
+	sender, counterID := s.log.epochs[last.from.epochIndex], s.getRequestedCounterID(last)
+	var sent []countPoint
+	for _, value := range sender.requestedReadings {
+		if value.isOf(link.receiverID, true, counterID) && value.MarkedCount != nil {
+			sent = append(sent, newCountPoint(sender.clock, value.GetReadTime(), value.latestReadTime, int64(value.GetPacketCount()-value.GetMarkedCount())))
+		}
+	}
+	return s.missesSentPackets(link, counterID, sent, false)
 }
 
 // carriesOnlyUnmarked reports whether no mark has ever crossed link, and packets of the flow have arrived since the first was sent.
@@ -90,6 +106,12 @@ func (s *summarizer) missesUnmarkedByRequest(link *suspectLink) bool {
 		// The receiver leaves out the 16-byte marks of other flows' traces.
 		sent, hasMarks = sender.listUnmarkedCounts(link.receiverID, counterID), s.hasCompactMark(last)
 	}
+	return s.missesSentPackets(link, counterID, sent, hasMarks)
+}
+
+// missesSentPackets reports whether the receiver's counter with counterID misses some of sent between two readings. With hasMarks,
+// sent includes the vanished marks of link, and more than those must be missing.
+func (s *summarizer) missesSentPackets(link *suspectLink, counterID uint32, sent []countPoint, hasMarks bool) bool {
 	return slices.ContainsFunc(s.log.epochs, func(receiver *Epoch) bool {
 		if receiver.facts.GetSwitchId() != link.receiverID || receiver.mayLackArrivals() {
 			return false

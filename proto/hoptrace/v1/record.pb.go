@@ -2222,7 +2222,7 @@ type SamplerStatus struct {
 	// For a wildcard: those of sample_matches from the first to the last mark of each connection. Its unmarkable_count is a lower
 	// bound, and it is absent if that is 0.
 	EnclosedMatches *MatchCounts `protobuf:"bytes,300,opt,name=enclosed_matches,json=enclosedMatches,proto3" json:"enclosed_matches,omitempty"`
-	// Those of matched_count that shared a buffer with a marked packet. See Event.sibling_count.
+	// Those of matched_count that shared a buffer with a marked packet, or at a Linux agent were marked by another trace. See Event.sibling_count.
 	SiblingCount  uint64 `protobuf:"varint,480,opt,name=sibling_count,json=siblingCount,proto3" json:"sibling_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,5 +1,5 @@
 // Package pathmtu measures the largest IP packet that reaches another host, with ICMP echo requests that must not be
-// fragmented. It needs no ICMP error, which a switch with a small MTU does not send.
+// fragmented. It needs no ICMP error, which a switch with a small MTU does not send. It also finds the TTLs that a path filters.
 package pathmtu
 
 import (
@@ -140,7 +140,7 @@ func (p *prober) testSize(size, maxAttemptCount int) (fits bool, err error) {
 	sizes := slices.Concat([]int{size}, slices.Repeat([]int{controlSize}, test.controlCount), []int{smallSize})
 	for attempt, answeredCount, timeoutCount := 0, 0, 0; answeredCount < maxAttemptCount && timeoutCount < maxTimeoutCount; attempt++ {
 		for _, requestSize := range sizes {
-			if err := p.sendRequest(requestSize); err != nil {
+			if err := p.sendRequest(requestSize, defaultLifetime); err != nil {
 				return false, err
 			}
 			test.requests[p.sequence] = request{requestSize, attempt}
@@ -185,7 +185,7 @@ func (p *prober) receiveReplies(test *sizeTest) error {
 }
 
 // sendRequest advances p.sequence. It takes a request that the host's own interface refuses for one that is lost.
-func (p *prober) sendRequest(size int) (err error) {
+func (p *prober) sendRequest(size int, lifetime uint8) (err error) {
 	p.sequence++
 	var header []byte
 	messageType, headerSize := icmp.Type(ipv6.ICMPTypeEchoRequest), ipv6.HeaderLen
@@ -193,10 +193,12 @@ func (p *prober) sendRequest(size int) (err error) {
 		// The kernel fills in the source address and the checksum.
 		messageType, headerSize = ipv4.ICMPTypeEcho, ipv4.HeaderLen
 		if header, err = (&ipv4.Header{
-			Version: ipv4.Version, Len: ipv4.HeaderLen, TotalLen: size, ID: RequestIdentification, Flags: ipv4.DontFragment, TTL: 64, Protocol: unix.IPPROTO_ICMP, Dst: p.address.AsSlice(),
+			Version: ipv4.Version, Len: ipv4.HeaderLen, TotalLen: size, ID: RequestIdentification, Flags: ipv4.DontFragment, TTL: int(lifetime), Protocol: unix.IPPROTO_ICMP, Dst: p.address.AsSlice(),
 		}).Marshal(); err != nil {
 			return err
 		}
+	} else if err := ipv6.NewPacketConn(p.socket).SetHopLimit(int(lifetime)); err != nil {
+		return err
 	}
 	message, err := (&icmp.Message{Type: messageType, Body: &icmp.Echo{ID: int(p.identifier), Seq: int(p.sequence), Data: make([]byte, size-headerSize-echoHeaderSize)}}).Marshal(nil)
 	if err != nil {

@@ -21,6 +21,9 @@ const (
 	tcpSequenceOffset = 4
 )
 
+// MarkLifetimes are the outer TTLs with which compact marks are sent.
+var MarkLifetimes = []uint8{boundaryLifetime, mark.CompactTTL, pushLifetime}
+
 // CanCarryBufferMarks reports whether packets that are sent with the outer TTL lifetime cannot arrive with that of a rule.
 func CanCarryBufferMarks(lifetime uint8) bool {
 	return (lifetime > maxRouterCount && lifetime < boundaryLifetime-maxRouterCount) || lifetime == math.MaxUint8

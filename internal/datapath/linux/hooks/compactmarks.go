@@ -145,7 +145,6 @@ func (a assembler) reserveCompactKey(event, key, owner bpf.Memory, refused bpf.L
 func (a assembler) sendCompactMark(p *parser, event, found bpf.Memory) {
 	a.Block(func(end bpf.Label) {
 		a.JumpIf(end, event.Field("OrdinaryLifetime").Is(0), bpf.Not(event.Field("OuterLifetime").IsAbove(bpf.Constant(maxRouterCount))), mayArriveAsCompact(event))
-		bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), end)
 		lifetime := a.Save(bpf.Constant(mark.CompactTTL))
 		a.If(isOffloaded(event), func() {
 			a.JumpIf(end, bpf.Not(isTCPBuffer(event)))
@@ -155,6 +154,9 @@ func (a assembler) sendCompactMark(p *parser, event, found bpf.Memory) {
 			a.findBufferLifetime(event, firstSequence.BigEndian(), lifetime, end)
 		})
 		a.hideFromVerifier(lifetime)
+		a.Block(func(bpf.Label) {
+			a.JumpIf(end, isFilteredLifetime(bpf.Lookup[peer](a.Builder, a.tables.peers, event.Field("Peer"), end), lifetime))
+		})
 		a.setFingerprint(p, event)
 		a.advanceFingerprint(event)
 		a.JumpIf(end, event.Field("Fingerprint").Is(0))

@@ -95,6 +95,9 @@ func (a assembler) writeTunnelKey(key, family, flags bpf.Memory, failure bpf.Lab
 // buildEgress is the program for packets on their way to a port or to the underlay. It counts the packets that enter the
 // qdisc, and reports a marked one, so that watermarks wait for it.
 func (a assembler) buildEgress(isUnderlay bool) {
+	if isUnderlay {
+		a.reportTunnelUse()
+	}
 	a.Block(func(done bpf.Label) {
 		socketMark, interfaceIndex := a.getSocketMark(), bpf.SocketBuffer("InterfaceIndex").Value
 		a.If(bpf.Not(a.isFollowed(socketMark)), func() {

@@ -117,7 +117,7 @@ type Hooks struct {
 // Load loads the programs for the calling thread's network namespace. It attaches none.
 func Load(config Config) (*Hooks, error) {
 	h := &Hooks{socketMarkMask: config.SocketMarkMask, followsUnknownSources: config.FollowsUnknownSources, scopes: scopeTable{userCounts: map[scopeKey]int{}}, peers: peerTable{paths: map[netip.Addr]peer{}}}
-	h.localAddresses = map[netip.Addr]bool{}
+	h.localAddresses, h.peers.filteredLifetimes = map[netip.Addr]bool{}, map[netip.Addr][]uint8{}
 	if err := h.load(config); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}

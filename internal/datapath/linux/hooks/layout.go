@@ -135,6 +135,8 @@ const (
 	Upcalled
 	// Overflowed is Arrived for a packet that the kernel has dropped before the tc program, because the backlog of a CPU was full.
 	Overflowed
+	// PathInUse means that the host sends tunnel packets with OrdinaryLifetime to Peer. It recurs, and describes no packet.
+	PathInUse
 )
 
 // Event is one record of the ring buffer.

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"hash/maphash"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
 
 	"github.com/curiocloud/hoptrace/internal/datapath/agentprocess/pathmtu"
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
@@ -28,6 +30,10 @@ type peer struct {
 	SwitchHash uint64
 	// NextCompactTime is when the token bucket of its compact marks is full again.
 	NextCompactTime uint64
+	// UseEventTime is the earliest time of the next event PathInUse.
+	UseEventTime uint64
+	// FilteredLifetimes has 1 at the index in MarkLifetimes of each outer TTL that the path drops.
+	FilteredLifetimes [8]uint8
 }
 
 const (
@@ -35,6 +41,8 @@ const (
 	largePacketSize = 1280 - ipv6HeaderSize - udpHeaderSize - tunnelHeaderSize - maxOptionsSize
 	// These are the least times between two events LargeOnPath, and two MarkedOnPath, for one peer.
 	largeEventInterval, markedEventInterval = 10 * time.Second, time.Second
+	// useEventInterval is the least time between two events PathInUse for one peer.
+	useEventInterval = 5 * time.Second
 )
 
 // peerTable mirrors tables.peers.
@@ -43,6 +51,8 @@ type peerTable struct {
 	paths       map[netip.Addr]peer
 	isMultipath map[netip.Addr]bool
 	switchIDs   map[netip.Addr]string
+	// filteredLifetimes has the arguments of SetFilteredLifetimes.
+	filteredLifetimes map[netip.Addr][]uint8
 }
 
 // SetPeerSwitches says, for the next call of SetPeers, which switch has each address.
@@ -97,6 +107,27 @@ func (h *Hooks) setPeerLocked(address netip.Addr, path Path) error {
 	if h.peers.isMultipath[address] {
 		value.IsMultipath = 1
 	}
+	return h.storePeerLocked(address, value)
+}
+
+// SetFilteredLifetimes stops the compact marks to address with lifetimes, which are among MarkLifetimes, and allows the others.
+func (h *Hooks) SetFilteredLifetimes(address netip.Addr, lifetimes []uint8) error {
+	h.peers.mutex.Lock()
+	defer h.peers.mutex.Unlock()
+	if h.peers.filteredLifetimes[address] = lifetimes; len(lifetimes) == 0 {
+		delete(h.peers.filteredLifetimes, address)
+	}
+	if value, found := h.peers.paths[address]; found {
+		return h.storePeerLocked(address, value)
+	}
+	return nil
+}
+
+func (h *Hooks) storePeerLocked(address netip.Addr, value peer) error {
+	clear(value.FilteredLifetimes[:])
+	for _, lifetime := range h.peers.filteredLifetimes[address] {
+		value.FilteredLifetimes[slices.Index(MarkLifetimes, lifetime)] = 1
+	}
 	if previous, found := h.peers.paths[address]; found && previous == value {
 		return nil
 	}
@@ -130,6 +161,36 @@ func (a assembler) reportPathUse() {
 		reportUse(LargeOnPath, isSmall, found.Field("LargeEventTime"), largeEventInterval)
 		reportUse(MarkedOnPath, isUnmarked, found.Field("MarkedEventTime"), markedEventInterval)
 	})
+}
+
+// reportTunnelUse reports the peer of a packet at the egress of an Underlay, if its tunnel can carry compact marks.
+func (a assembler) reportTunnelUse() {
+	a.Block(func(end bpf.Label) {
+		address, ordinaryLifetime := bpf.DeclareZero[Address](a.Builder), bpf.Declare[uint8](a.Builder)
+		a.peekAtIP(a.peekInPlace, bpf.Constant(0), portsSize, end, func(header, transport bpf.Memory) {
+			a.JumpIf(end, header.Field("Protocol").IsNot(unix.IPPROTO_UDP))
+			a.Set(ordinaryLifetime, getTunnelPort(a.getGlobals(), transport.Field("DestinationPort").BigEndian()).Field("OrdinaryLifetime"))
+			if destination := header.Field("Destination"); destination.Size() == address.Size() {
+				a.CopyUnaligned(address, destination)
+			} else {
+				setMappedAddress(a.Builder, address, destination)
+			}
+		})
+		a.JumpIf(end, ordinaryLifetime.Is(0))
+		dueTime, now := bpf.Lookup[peer](a.Builder, a.tables.peers, address, end).Field("UseEventTime"), a.Call(asm.FnKtimeGetCoarseNs)
+		a.JumpIf(end, now.IsBelow(dueTime))
+		a.Set(dueTime, now.Add(bpf.Constant(useEventInterval)))
+		event := bpf.DeclareZero[Event](a.Builder)
+		a.Copy(event.Field("Peer"), address)
+		a.Set(event.Field("OrdinaryLifetime"), ordinaryLifetime)
+		a.Set(event.Field("Kind"), bpf.Constant(PathInUse))
+		a.Run(asm.FnRingbufOutput, bpf.Map(a.tables.events), event.Address(), bpf.Constant(event.Size()), bpf.Constant(0))
+	})
+}
+
+// isFilteredLifetime reports whether the path to found drops the outer TTL lifetime, which is among MarkLifetimes.
+func isFilteredLifetime(found, lifetime bpf.Memory) bpf.Condition {
+	return found.Field("FilteredLifetimes").Element(lifetime.Plus(-boundaryLifetime).Divide(bpf.Constant(maxRouterCount + 1))).IsNot(0)
 }
 
 // canCarryMark reports whether a mark leaves the fate of a packet to found unchanged. size is that of its UDP payload.

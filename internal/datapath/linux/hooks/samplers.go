@@ -28,6 +28,13 @@ type samplerTable struct {
 	// program still holds one.
 	unusedIndex uint32
 	freeIndexes []uint32
+	// competitions has the results of Sampler.ReadCompetition by index, unless they are 0.
+	competitions map[uint32]competition
+}
+
+type competition struct {
+	samplerCount uint32
+	takenCount   uint64
 }
 
 // shapeUse is the number of samplers with a mask, and the most that have shared a bucket while it was in use.
@@ -114,7 +121,7 @@ func (h *Hooks) AddSampler(portIndex int, selector flow.Selector, filter Sampler
 func (s *Sampler) publishLocked(indexes []uint32, change int) error {
 	t, tables := &s.hooks.samplers, &s.hooks.tables
 	if t.buckets == nil {
-		t.buckets, t.shapes = map[bucketKey][]uint32{}, map[uint64]map[Tuple]shapeUse{}
+		t.buckets, t.shapes, t.competitions = map[bucketKey][]uint32{}, map[uint64]map[Tuple]shapeUse{}, map[uint32]competition{}
 	}
 	atomic.AddUint64(&tables.shared.SamplerCount, uint64(change))
 	hashed := &Tuple{}
@@ -149,6 +156,7 @@ func (s *Sampler) publishLocked(indexes []uint32, change int) error {
 func (s *Sampler) removeLocked() error {
 	t := &s.hooks.samplers
 	t.freeIndexes = append(t.freeIndexes, s.index)
+	delete(t.competitions, s.index)
 	return s.publishLocked(slices.DeleteFunc(t.buckets[s.key], func(index uint32) bool { return index == s.index }), -1)
 }
 
@@ -183,4 +191,58 @@ func (s *Sampler) CountUnmarkable() uint64 { return atomic.LoadUint64(&s.shared.
 // HasUnrequestedPackets reports whether a packet other than ICMP has failed only SamplerFilter.RequiresRequest.
 func (s *Sampler) HasUnrequestedPackets() bool {
 	return atomic.LoadUint32(&s.shared.RequestState) == requestMissed
+}
+
+// NoteCompetitors finds the samplers that match the packet of event, a Marked, for Sampler.ReadCompetition.
+func (h *Hooks) NoteCompetitors(event *Event) {
+	t := &h.samplers
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if event.FragmentOffset != 0 {
+		return
+	}
+	var matchedIndexes []uint32
+	for mask := range t.shapes[uint64(event.PortIndex)] {
+		for _, index := range t.buckets[bucketKey{Tuple: event.applyMask(&mask), Mask: mask, PortIndex: uint64(event.PortIndex)}] {
+			shared := &h.tables.sharedSamplers[index]
+			filter := flow.Filter{TCPFlagMask: shared.TCPFlagMask, TCPFlags: shared.TCPFlags, MinSize: shared.MinSize, MaxSize: shared.MaxSize}
+			// A sampler without a match may lack its request.
+			if filter.Matches(event.Protocol, event.TCPFlags, event.Size) && cmp.Or(shared.EchoIdentifier, event.EchoIdentifier) == event.EchoIdentifier &&
+				atomic.LoadUint64(&shared.MatchedCount) > 0 {
+				matchedIndexes = append(matchedIndexes, index)
+			}
+		}
+	}
+	for _, index := range matchedIndexes {
+		var count uint32
+		for _, other := range matchedIndexes {
+			if h.tables.sharedSamplers[other].TagField != h.tables.sharedSamplers[index].TagField {
+				count++
+			}
+		}
+		if noted := t.competitions[index]; count > 0 {
+			if h.tables.sharedSamplers[index].TagField != [mark.TagSize]byte(event.Mark[mark.TagOffset:]) {
+				noted.takenCount += uint64(event.SegmentCount)
+			}
+			t.competitions[index] = competition{max(noted.samplerCount, count), noted.takenCount}
+		}
+	}
+}
+
+// applyMask returns the bits of t that mask has.
+func (t *Tuple) applyMask(mask *Tuple) Tuple {
+	masked := Tuple{SourcePort: t.SourcePort & mask.SourcePort, DestinationPort: t.DestinationPort & mask.DestinationPort, Protocol: t.Protocol & mask.Protocol, Version: t.Version & mask.Version}
+	for index := range masked.Source {
+		masked.Source[index], masked.Destination[index] = t.Source[index]&mask.Source[index], t.Destination[index]&mask.Destination[index]
+	}
+	return masked
+}
+
+// ReadCompetition returns the most samplers of other traces that one marked packet of s has matched, and the matches of s that
+// those have marked, with the other segments of their buffers.
+func (s *Sampler) ReadCompetition() (samplerCount uint32, takenCount uint64) {
+	s.hooks.samplers.mutex.Lock()
+	defer s.hooks.samplers.mutex.Unlock()
+	noted := s.hooks.samplers.competitions[s.index]
+	return noted.samplerCount, noted.takenCount
 }

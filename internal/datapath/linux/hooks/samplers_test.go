@@ -12,6 +12,7 @@ import (
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
 	"github.com/curiocloud/hoptrace/internal/lab/packet"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
+	"github.com/curiocloud/hoptrace/mark"
 )
 
 // loopbackIndex is the interface from which the kernel's test harness pretends to receive.
@@ -67,6 +68,38 @@ func TestEverySamplerUpToALimitCountsThePacket(t *testing.T) {
 		}
 		if err != nil || h.tables.shared.SamplerCount != 0 {
 			t.Fatalf("%d samplers remain (error %v)", h.tables.shared.SamplerCount, err)
+		}
+	}
+}
+
+func TestSamplerReportsTheMarksOfCompetingTraces(t *testing.T) {
+	h, wildcard, otherPort := loadHooks(t), exampleTuple.Selector(), exampleTuple.Selector()
+	wildcard.SourcePort, otherPort.SourcePort = 0, 9
+	cases := []struct {
+		selector flow.Selector
+		filter   flow.Filter
+		tag      mark.Tag
+		expected competition
+	}{
+		{exampleTuple.Selector(), flow.Filter{}, 1, competition{1, 0}},
+		{wildcard, flow.Filter{}, 2, competition{1, 3}},
+		{wildcard, flow.Filter{MinSize: 1000}, 3, competition{}},
+		{otherPort, flow.Filter{}, 4, competition{}},
+	}
+	var samplers []*Sampler
+	for _, test := range cases {
+		added, err := h.AddSampler(loopbackIndex, test.selector, SamplerFilter{Filter: test.filter}, test.tag)
+		if err != nil {
+			t.Fatal(err)
+		}
+		added.shared.MatchedCount, samplers = 1, append(samplers, added)
+	}
+	h.NoteCompetitors(&Event{
+		Point: Point{Tuple: makeTuple(exampleTuple), PortIndex: loopbackIndex}, Headers: Headers{Size: 100, SegmentCount: 3}, Mark: [mark.Size]byte(mark.Mark{Tag: 1}.Append(nil)),
+	})
+	for index, test := range cases {
+		if samplerCount, takenCount := samplers[index].ReadCompetition(); (competition{samplerCount, takenCount}) != test.expected {
+			t.Errorf("the sampler with tag %d has %d competitors that took %d packets, expected %+v", test.tag, samplerCount, takenCount, test.expected)
 		}
 	}
 }
