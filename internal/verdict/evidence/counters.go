@@ -19,6 +19,13 @@ const maxReadingCount = 96
 type reading struct {
 	time, readTime int64
 	count          uint32
+	// earliestTime and latestReadTime are the bounds on the collector's clock that held when the reading was added. The epoch's
+	// later bounds can be wider, because it keeps only some clock samples.
+	earliestTime, latestReadTime int64
+}
+
+func newReading(clock fact.Clock, time, readTime int64, count uint32) reading {
+	return reading{time, readTime, count, clock.Earliest(time), clock.Latest(readTime)}
 }
 
 // requestedReading is a reading of a pb.Counter.
@@ -93,7 +100,7 @@ func (l *Log) addReadings(epoch *Epoch, watermark *pb.Watermark) {
 	for _, value := range watermark.GetFlowReadings() {
 		if number := l.findCounterNumber(epoch, value.GetSequence()); number != 0 {
 			counter := l.counters.get(number)
-			counter.readings = insertReading(counter.readings, reading{watermark.GetTime(), watermark.GetReadTime(), uint32(value.GetPacketCount())},
+			counter.readings = insertReading(counter.readings, newReading(epoch.clock, watermark.GetTime(), watermark.GetReadTime(), uint32(value.GetPacketCount())),
 				func(left, right reading) int { return cmp.Compare(left.time, right.time) }, func(reading) bool { return true })
 			if counter.readings[len(counter.readings)-1].time == watermark.GetTime() {
 				counter.discards = value.GetDiscards()

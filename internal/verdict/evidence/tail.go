@@ -57,7 +57,7 @@ func (s *summarizer) measureTail(run *anchoredRun) tail {
 			return tail{}
 		}
 	}
-	end := tail{overdueCount: sentCount, dueTime: fromClock.Latest(sent.readTime) + s.evidence.GetTransitBound() + s.measureLongestDelay(run)}
+	end := tail{overdueCount: sentCount, dueTime: min(sent.latestReadTime, fromClock.Latest(sent.readTime)) + s.evidence.GetTransitBound() + s.measureLongestDelay(run)}
 	receiveTime, finalTime := toClock.Earliest(anchor.to.time), end.dueTime+int64(proof.LateArrivalMargin)
 	var dueCount int64
 	for _, received := range downstream {
@@ -65,7 +65,7 @@ func (s *summarizer) measureTail(run *anchoredRun) tail {
 		if receivedCount > sentCount {
 			end.maskedCount = dueCount
 		}
-		end.overdueCount, receiveTime = max(0, sentCount-receivedCount), max(receiveTime, toClock.Earliest(received.time))
+		end.overdueCount, receiveTime = max(0, sentCount-receivedCount), max(receiveTime, received.earliestTime, toClock.Earliest(received.time))
 		// Packets that were sent between the two readings take the places of lost ones. The flow may have doubled its rate.
 		laterCount := 2 * sentCount * max(0, toClock.Latest(received.readTime)-fromClock.Earliest(sent.time)) / max(1, sent.time-anchor.from.time)
 		end.uncertainCount = min(sentCount, max(laterCount, receivedCount-sentCount)+fact.MinCountedLoss)
