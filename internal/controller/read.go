@@ -41,6 +41,9 @@ func (c *Controller) GetTrace(ctx context.Context, request *connect.Request[pb.G
 	if err := c.authorizeTenant(ctx, tag); err != nil {
 		return nil, err
 	}
+	if caller, _ := auth.FromContext(ctx); caller.Tenants == nil && hasBinaryReply(request) {
+		ctx = store.WithOpaqueMessages(ctx)
+	}
 	trace, err := c.waitForVerdict(ctx, tag, request.Msg.GetIncludeEvidence(), min(wait, maxWait), nil)
 	if err != nil {
 		return nil, c.convertError(ctx, err)
@@ -54,6 +57,12 @@ func (c *Controller) GetTrace(ctx context.Context, request *connect.Request[pb.G
 	c.auditTrace(ctx, auth.EventTraceRead, trace)
 	c.addNotices(trace)
 	return connect.NewResponse(&pb.GetTraceResponse{Trace: trace}), nil
+}
+
+// hasBinaryReply is false for JSON, and for a call from this process.
+func hasBinaryReply(request connect.AnyRequest) bool {
+	contentType := request.Header().Get("Content-Type")
+	return request.Peer().Protocol != "" && (contentType == "application/proto" || contentType == "application/grpc" || contentType == "application/grpc+proto")
 }
 
 // waitForVerdict returns the trace when it has a verdict, or after wait. Before it first waits it calls onRunning,

@@ -146,7 +146,7 @@ func (a *Archive) getIndexedTrace(ctx context.Context, current *view, tag mark.T
 	}
 	if entry != nil {
 		if record, err := a.readRecord(ctx, current, *entry, includeEvidence); err == nil {
-			return record.Decode()
+			return record.DecodeForCall(ctx)
 		} else if !errors.Is(err, errExpired) {
 			return nil, err
 		}

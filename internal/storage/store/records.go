@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
 	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
@@ -38,6 +39,28 @@ type Record struct {
 	// Evidence is nil if it was not read, or has expired.
 	Evidence                    *pb.ArchivedEvidence
 	IsActive, IsEvidenceExpired bool
+	// allowsOpaqueMessages is set by DecodeForCall.
+	allowsOpaqueMessages bool
+}
+
+type opaqueMessagesKey struct{}
+
+// WithOpaqueMessages returns a context for a read whose result is only sent on, in the binary encoding. The verdict and the evidence of
+// the trace may then have all their content as unknown fields, which saves decoding and encoding them.
+func WithOpaqueMessages(ctx context.Context) context.Context {
+	return context.WithValue(ctx, opaqueMessagesKey{}, true)
+}
+
+// DecodeForCall is Decode for a context that may be a result of WithOpaqueMessages.
+func (r Record) DecodeForCall(ctx context.Context) (*pb.Trace, error) {
+	r.allowsOpaqueMessages = ctx.Value(opaqueMessagesKey{}) != nil
+	return r.Decode()
+}
+
+// setOpaqueContent stands in for layout.DecodeMessage. message shares encoded.
+func setOpaqueContent(encoded []byte, message proto.Message) error {
+	message.ProtoReflect().SetUnknown(slices.Clip(encoded))
+	return nil
 }
 
 // Decode leaves summary and next_step to explain.SetWording.
@@ -51,25 +74,31 @@ func (r Record) decode() (*pb.Trace, *pb.StoredTrace, error) {
 	err := layout.DecodeMessage(r.Trace.GetTrace(), stored)
 	trace := convertTrace(tag, stored)
 	trace.AttachmentFinished, trace.LateRecordCount, trace.EvidenceExpired = !r.IsActive, r.Trace.GetLateRecordCount(), r.IsEvidenceExpired
+	decodeContent := layout.DecodeMessage
 	if trace.VerdictTime = r.Trace.GetVerdictTime(); r.Trace.GetIsDamaged() || r.Evidence.GetIsDamaged() || trace.VerdictTime == nil && !r.IsActive {
 		err = errors.New("its verdict or evidence is missing or unreadable")
 	} else if trace.VerdictTime != nil {
 		trace.Verdict, trace.RuleOwners = &pb.Verdict{}, r.Trace.GetRuleOwners()
-		err = errors.Join(err, layout.DecodeMessage(r.Trace.GetVerdict(), trace.Verdict))
-		wording := r.Trace.GetWording()
+		wording, supplement := r.Trace.GetWording(), []byte(nil)
 		if last := len(trace.RuleOwners) - 1; last >= 0 && len(trace.RuleOwners[last].GetVerdictSupplement()) > 0 {
-			wording = trace.RuleOwners[last].GetSupplementWording()
-			err = errors.Join(err, mergeSupplement(trace.Verdict, trace.RuleOwners[last].GetVerdictSupplement()))
+			wording, supplement = trace.RuleOwners[last].GetSupplementWording(), trace.RuleOwners[last].GetVerdictSupplement()
 			trace.RuleOwners = append([]*pb.RuleOwner(nil), trace.RuleOwners[:last]...)
 		}
 		if len(wording) > 0 {
 			trace.Wording = &pb.Wording{}
 			err = errors.Join(err, layout.DecodeMessage(wording, trace.Wording))
 		}
+		// A verdict with a stored lead needs no wording derived, and has had a checksum since it was verified.
+		if r.allowsOpaqueMessages && supplement == nil && trace.GetWording().GetLead() != nil {
+			decodeContent = setOpaqueContent
+		}
+		if err = errors.Join(err, decodeContent(r.Trace.GetVerdict(), trace.Verdict)); supplement != nil {
+			err = errors.Join(err, mergeSupplement(trace.Verdict, supplement))
+		}
 	}
 	if r.Evidence != nil && r.Evidence.Evidence != nil {
 		trace.Evidence = &pb.Evidence{}
-		err = errors.Join(err, layout.DecodeMessage(r.Evidence.GetEvidence(), trace.Evidence))
+		err = errors.Join(err, decodeContent(r.Evidence.GetEvidence(), trace.Evidence))
 	}
 	for _, encoded := range r.Evidence.GetAttachments() {
 		var attachment pb.StoredLateRecords

@@ -122,5 +122,5 @@ func (s *Store) GetTrace(ctx context.Context, tag mark.Tag, includeEvidence bool
 	if err != nil {
 		return nil, err
 	}
-	return record.Decode()
+	return record.DecodeForCall(ctx)
 }

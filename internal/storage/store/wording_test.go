@@ -4,8 +4,13 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/curiocloud/hoptrace/internal/storage/store"
+	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
 	"github.com/curiocloud/hoptrace/internal/storage/store/storetest"
 	"github.com/curiocloud/hoptrace/internal/version"
+	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 func TestWordingIsStoredWithTheVerdict(t *testing.T) {
@@ -25,5 +30,21 @@ func TestWordingIsStoredWithTheVerdict(t *testing.T) {
 			}
 			requireNoError(t, s.Checkpoint(t.Context()))
 		}
+	}
+}
+
+func TestOpaqueTraceHasTheEncodingOfTheDecodedOne(t *testing.T) {
+	t.Parallel()
+	s := storetest.Start(t)
+	tag := createTrace(t, s)
+	applyUpdates(t, s, tag, newVerdictUpdate(false, newHopSite("host-7")))
+	expected, err := s.GetTrace(t.Context(), tag, true)
+	requireNoError(t, err)
+	opaque, err := s.GetTrace(store.WithOpaqueMessages(t.Context()), tag, true)
+	requireNoError(t, err)
+	received := &pb.Trace{}
+	requireNoError(t, proto.Unmarshal(layout.EncodeMessageBytes(opaque), received))
+	if len(opaque.GetVerdict().GetDirections()) > 0 || !proto.Equal(received, expected) {
+		t.Errorf("the opaque trace %v is received as %v, expected no decoded verdict and %v", opaque, received, expected)
 	}
 }
