@@ -71,6 +71,7 @@ type Controller struct {
 	verdictStreams *waiterLimiter
 	watches        sharedWatches
 	reads          readQueues
+	switchLabels   atomic.Pointer[cachedLabels]
 	// dropRequestCount is the number of running calls of ListDrops.
 	dropRequestCount atomic.Int32
 	// stopped is closed when Run returns, and ends the calls that wait.

@@ -19,14 +19,15 @@ const deadSwitchCount = 33_000
 // switch. A verdict names one of each.
 func groupDeadZone(t testing.TB) (group func() ([]index.Row, *groupedFindings)) {
 	t.Helper()
-	var options commoncause.Options
+	var switches []*pb.Switch
 	var waited []commitservice.WaitedSwitch
 	for number := range 3 * deadSwitchCount {
 		entry := &pb.Switch{Id: fmt.Sprint("s", number), Zone: fmt.Sprint("zone-", number/deadSwitchCount), Rack: fmt.Sprint(number / 40)}
-		if options.Switches = append(options.Switches, entry); number <= deadSwitchCount {
+		if switches = append(switches, entry); number <= deadSwitchCount {
 			waited = append(waited, commitservice.WaitedSwitch{ID: entry.GetId(), Traces: []commitservice.WaitingTrace{{Tag: mark.Tag(1 + number/2), Tenant: "tenant-1"}}})
 		}
 	}
+	options := commoncause.Options{Labels: commoncause.NewLabels(switches)}
 	var findings []*index.Finding
 	for key, switchID := range []string{"s5", fmt.Sprint("s", deadSwitchCount)} {
 		unproven := &pb.Uncertainty{Reason: pb.InconclusiveReason_hop_unreachable, SwitchId: switchID}

@@ -94,10 +94,25 @@ func (c *Controller) readGroups(ctx context.Context, since time.Time, selectRows
 		// A caller who is limited to tenants learns neither labels nor which hidden rules are equal.
 		var options commoncause.Options
 		if caller.Tenants == nil {
-			options = commoncause.Options{Switches: c.store.ListSwitches(), GroupsRules: true}
+			options = commoncause.Options{Labels: c.getSwitchLabels(), GroupsRules: true}
 		}
 		return selectRows(groupFindings(since, findings, c.listWaitedSwitches(ctx), options))
 	})
+}
+
+// cachedLabels is that of the switches with version.
+type cachedLabels struct {
+	labels  commoncause.Labels
+	version uint64
+}
+
+func (c *Controller) getSwitchLabels() commoncause.Labels {
+	version, cached := c.store.GetSwitchesVersion(), c.switchLabels.Load()
+	if cached == nil || cached.version != version {
+		cached = &cachedLabels{commoncause.NewLabels(c.store.ListSwitches()), version}
+		c.switchLabels.Store(cached)
+	}
+	return cached.labels
 }
 
 // listMemberKeys repeats the grouping that gave key, and returns the sorted keys of that group's members.

@@ -28,8 +28,8 @@ type Group struct {
 
 // Options says which scopes Infer may use beside switches and links.
 type Options struct {
-	// Switches is the whole inventory. Without it no cause is a rack or a zone.
-	Switches    []*pb.Switch
+	// Without Labels, no cause is a rack or a zone.
+	Labels      Labels
 	GroupsRules bool
 }
 
@@ -58,7 +58,7 @@ type classes struct {
 
 // Infer returns each of findings in exactly one group. The result depends only on the arguments.
 func Infer(findings []Finding, options Options) (groups []Group) {
-	classified, locations := classifyFindings(findings, options.GroupsRules), newFleet(options.Switches)
+	classified, locations := classifyFindings(findings, options.GroupsRules), &fleet{Labels: options.Labels, downZones: map[string]bool{}}
 	clusters := locations.mergeByLocation(clusterBySwitch(classified.outagesBySwitch, pb.CauseSymptom_symptom_outage))
 	// No trace finds a loss in a zone that is down, which would make every other zone look lossy beside it.
 	for _, outage := range clusters {

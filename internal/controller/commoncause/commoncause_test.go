@@ -65,7 +65,7 @@ func inferCauses(t *testing.T, findings []Finding, options Options) (causes []st
 }
 
 func TestCausesOfARegion(t *testing.T) {
-	options := Options{Switches: buildFleet(99_000, 40), GroupsRules: true}
+	options := Options{Labels: NewLabels(buildFleet(99_000, 40)), GroupsRules: true}
 	const routerIndex = 90_001
 	rule := func(text string) *pb.Drop {
 		return &pb.Drop{Reason: pb.DropReason_acl_deny, RuleGroup: "g", RuleId: "7", RuleText: text}
@@ -109,16 +109,16 @@ func TestCausesOfARegion(t *testing.T) {
 
 func TestZoneOfASmallFleetIsNamed(t *testing.T) {
 	findings := buildFindings(5, func(index int) Finding { return newDeadSwitch(3 * index) })
-	if actual := inferCauses(t, findings, Options{Switches: buildFleet(15, 2)}); !slices.Equal(actual, []string{"zone z0 5"}) {
+	if actual := inferCauses(t, findings, Options{Labels: NewLabels(buildFleet(15, 2))}); !slices.Equal(actual, []string{"zone z0 5"}) {
 		t.Errorf("causes = %q, expected the zone", actual)
 	}
 }
 
 func TestIndependentFaultsRarelyShareALocation(t *testing.T) {
 	const trialCount = 300
-	random, options, falseCount := rand.New(rand.NewPCG(1, 2)), Options{Switches: buildFleet(1200, 20)}, 0
+	random, options, falseCount := rand.New(rand.NewPCG(1, 2)), Options{Labels: NewLabels(buildFleet(1200, 20))}, 0
 	for range trialCount {
-		indexes := random.Perm(len(options.Switches))
+		indexes := random.Perm(len(options.Labels.locations))
 		falseCount += min(1, len(inferCauses(t, buildFindings(2+random.IntN(200), func(index int) Finding { return newDeadSwitch(indexes[index]) }), options)))
 	}
 	// The racks of each of three zones, and the zones, each may err with maxChanceProbability.

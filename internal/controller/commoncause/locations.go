@@ -17,20 +17,23 @@ const (
 
 type location struct{ zone, rack string }
 
-// fleet has the labels of the inventory's switches, and the number of switches with each.
-type fleet struct {
+// Labels has the labels of the inventory's switches, and the number of switches with each. It is immutable.
+type Labels struct {
 	locations             map[string]location
 	rackSizes             map[location]int
 	zoneSizes, rackCounts map[string]int
+}
+
+// fleet is the state of one inference.
+type fleet struct {
+	Labels
 	// downZones are left out when zones are compared.
 	downZones map[string]bool
 }
 
-func newFleet(switches []*pb.Switch) *fleet {
-	f := &fleet{
-		locations: make(map[string]location, len(switches)), rackSizes: map[location]int{},
-		zoneSizes: map[string]int{}, rackCounts: map[string]int{}, downZones: map[string]bool{},
-	}
+// NewLabels takes the whole inventory.
+func NewLabels(switches []*pb.Switch) Labels {
+	f := Labels{locations: make(map[string]location, len(switches)), rackSizes: map[location]int{}, zoneSizes: map[string]int{}, rackCounts: map[string]int{}}
 	for _, entry := range switches {
 		at := location{entry.GetZone(), entry.GetRack()}
 		f.locations[entry.GetId()] = at

@@ -30,6 +30,8 @@ type switchDirectory struct {
 	failoverGroups map[string][]string
 	// hashSum is the sum of hashSwitch over entries.
 	hashSum uint64
+	// version grows with each change of entries.
+	version uint64
 	// steps has the latest changes, the last one last.
 	steps []directoryStep
 	// whole is nil until it is needed.
@@ -68,6 +70,9 @@ func (d *switchDirectory) applyChanges(changes []bucketChange) error {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if len(removedIDs)+len(added) > 0 {
+		d.version++
+	}
 	step := directoryStep{d.getIDLocked(), removedIDs}
 	// groupChanges has the switches that have joined or left each failover group.
 	groupChanges := map[string][]string{}
@@ -175,6 +180,13 @@ func (s *Store) CountSwitches() int {
 	s.switches.mutex.RLock()
 	defer s.switches.mutex.RUnlock()
 	return len(s.switches.entries)
+}
+
+// GetSwitchesVersion returns a number that changes whenever the result of ListSwitches does.
+func (s *Store) GetSwitchesVersion() uint64 {
+	s.switches.mutex.RLock()
+	defer s.switches.mutex.RUnlock()
+	return s.switches.version
 }
 
 // ListSwitches returns every switch from memory, in no order. The caller must not modify them.
