@@ -57,8 +57,8 @@ func (c *Controller) cancelTransferredTraces(ctx context.Context, suspects *reda
 	}
 	var vms []string
 	for tag, trace := range running {
-		if suspects.NeedsCheck(tag, trace.Tenant, trace.GetPlan()) {
-			vms = append(vms, trace.GetPlan().GetOriginVm())
+		if suspects.NeedsCheck(tag, trace.Tenant, trace.GetPlanWithoutHints()) {
+			vms = append(vms, trace.GetPlanWithoutHints().GetOriginVm())
 		} else {
 			delete(running, tag)
 		}
@@ -74,7 +74,7 @@ func (c *Controller) cancelTransferredTraces(ctx context.Context, suspects *reda
 		return err
 	}
 	for tag, trace := range running {
-		isMoved, checkError := redaction.IsTransferred(ctx, current.View, trace.Tenant, trace.GetPlan())
+		isMoved, checkError := redaction.IsTransferred(ctx, current.View, trace.Tenant, trace.GetPlanWithoutHints())
 		if err = errors.Join(err, checkError); isMoved && trace.State.GetRequestedEnd() == pb.EndCause_end_cause_unspecified {
 			c.config.Logger.Info("cancelling a trace, because its NIC or address is now another tenant's", "trace", traceid.Format(tag))
 			err = errors.Join(err, c.store.CancelTrace(ctx, tag))

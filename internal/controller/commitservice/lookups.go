@@ -27,7 +27,7 @@ func (c *session) startLookup(tag mark.Tag, readInventory func(ctx context.Conte
 	default:
 		return
 	}
-	plan, tenant := s.traces[tag].stored.GetPlan(), s.traces[tag].stored.Tenant
+	plan, tenant := s.traces[tag].stored.GetPlanWithoutHints(), s.traces[tag].stored.Tenant
 	c.goroutines.Go(func() {
 		defer func() { <-c.lookupSlots }()
 		ctx, cancel := context.WithTimeout(c.ctx, lookupTimeout)

@@ -114,7 +114,7 @@ func (s *Service) decodeProposal(encoded []byte, proposal *store.Proposal) (err 
 	if err := checkUpdateSize(encoded); err != nil {
 		return err
 	}
-	plan, previous := proposal.Previous.GetPlan(), proposal.Previous.State.Decode()
+	plan, previous := proposal.Previous.GetPlanWithoutHints(), proposal.Previous.State.Decode()
 	proposal.PreviousState = previous
 	if proposal.Update, proposal.Encodings, err = commit.DecodeChecked(plan, previous, encoded); err != nil {
 		return err

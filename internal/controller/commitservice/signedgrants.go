@@ -37,7 +37,7 @@ func (s *Service) signGrants(message *pb.ControllerMessage, traces []*store.Acti
 		if assignment.GetState().GetDecided() { // It has no grants to sign, so its plan need not be decoded.
 			continue
 		}
-		if assignment.CommittedGrants, err = commit.SignGrants(traces[index].GetPlan(), assignment.GetState(), s.config.Credentials.SignMessage); err != nil {
+		if assignment.CommittedGrants, err = commit.SignGrants(traces[index].GetPlanWithoutHints(), assignment.GetState(), s.config.Credentials.SignMessage); err != nil {
 			return err
 		}
 	}

@@ -20,7 +20,7 @@ func (s *Store) findRuleOwners(ctx context.Context, change *traceChange) (owners
 	current, err := s.ReadRecentInventory(readContext)
 	if err == nil {
 		defer current.BorrowBuffers()()
-		owners, err = ruleowner.Find(readContext, current.View, change.previous.GetPlan(), change.decided)
+		owners, err = ruleowner.Find(readContext, current.View, change.previous.GetPlanWithoutHints(), change.decided)
 	}
 	if err != nil && ctx.Err() == nil {
 		s.logger.Warn("cannot find the owners of a verdict's rules", "trace", traceid.Format(change.tag), "error", err)

@@ -153,7 +153,7 @@ func (s *Store) prepareChange(proposal Proposal) (*traceChange, error) {
 	if proposal.PreviousState == nil {
 		proposal.PreviousState = previous.State.Decode()
 	}
-	state, err := commit.Apply(previous.GetPlan(), proposal.PreviousState, update)
+	state, err := commit.Apply(previous.GetPlanWithoutHints(), proposal.PreviousState, update)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
 	}
@@ -217,7 +217,7 @@ func (s *Store) buildWrite(ctx context.Context, change *traceChange) (*write, er
 	}
 	priority := backgroundPriority
 	if !change.previous.State.GetDecided() {
-		priority = updatePriority.forClass(change.previous.GetPlan())
+		priority = updatePriority.forClass(change.previous.GetPlanWithoutHints())
 	}
 	request, err := newUpdateWrite(change.update, priority)
 	if err != nil {

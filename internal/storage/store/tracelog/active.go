@@ -2,9 +2,11 @@ package tracelog
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curiocloud/hoptrace/internal/storage/store/layout"
@@ -69,20 +71,36 @@ func (a *ActiveTrace) buildNextVersion(update *pb.StoredUpdate, state commit.Enc
 	return &next
 }
 
-// GetPlan returns the decoded plan, which the caller must not modify. After the verdict, each call decodes it.
+// GetPlan decodes the whole plan.
 func (a *ActiveTrace) GetPlan() *pb.TracePlan {
+	plan := &pb.TracePlan{}
+	_ = layout.DecodeMessage(a.EncodedPlan, plan) // It is valid.
+	return plan
+}
+
+var planHintNumbers = protofield.GetNumbers((*pb.TracePlan)(nil), "hint_switch_ids", "failover_groups", "exit_groups", "predicted_reply_origins")
+
+// GetPlanWithoutHints returns the plan without the fields that only a tracer reads, which are most of its objects. The caller must not
+// modify it. After the verdict, each call decodes it.
+func (a *ActiveTrace) GetPlanWithoutHints() *pb.TracePlan {
 	if a.cachedPlan == nil {
-		return a.decodePlan()
+		return a.decodePlanWithoutHints()
 	}
 	if a.cachedPlan.Load() == nil {
-		a.cachedPlan.Store(a.decodePlan())
+		a.cachedPlan.Store(a.decodePlanWithoutHints())
 	}
 	return a.cachedPlan.Load()
 }
 
-func (a *ActiveTrace) decodePlan() *pb.TracePlan {
-	plan := &pb.TracePlan{}
-	_ = layout.DecodeMessage(a.EncodedPlan, plan) // It is valid.
+func (a *ActiveTrace) decodePlanWithoutHints() *pb.TracePlan {
+	plan, selected := &pb.TracePlan{}, make([]byte, 0, 512)
+	_ = protofield.Visit(a.EncodedPlan, func(number protowire.Number, field, _ []byte) error { // It is valid.
+		if !slices.Contains(planHintNumbers, number) {
+			selected = append(selected, field...)
+		}
+		return nil
+	})
+	_ = layout.DecodeMessage(selected, plan)
 	return plan
 }
 

@@ -67,6 +67,10 @@ func TestActiveTraceKeepsItsWholePlanAndState(t *testing.T) {
 		if !proto.Equal(active.GetPlan(), plan) || !active.SubmitTime.Equal(plan.GetSubmitTime().AsTime()) || active.Deadline != time.Minute {
 			t.Errorf("the plan is {%v} with SubmitTime %s and Deadline %s, expected {%v}", active.GetPlan(), active.SubmitTime, active.Deadline, plan)
 		}
+		plan.HintSwitchIds, plan.FailoverGroups, plan.ExitGroups, plan.PredictedReplyOrigins = nil, nil, nil, nil
+		if !proto.Equal(active.GetPlanWithoutHints(), plan) {
+			t.Errorf("the plan without hints is {%v}, expected {%v}", active.GetPlanWithoutHints(), plan)
+		}
 		outline := &pb.TraceState{Decided: active.State.GetDecided(), NeedsSecondDriver: active.State.GetNeedsSecondDriver(), RequestedEnd: active.State.GetRequestedEnd()}
 		if !proto.Equal(outline, &pb.TraceState{Decided: state.GetDecided(), NeedsSecondDriver: state.GetNeedsSecondDriver(), RequestedEnd: state.GetRequestedEnd()}) {
 			t.Errorf("the getters of the state give {%v}, expected the fields of {%v}", outline, state)
