@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,10 @@ func (c *Controller) CreateTrace(ctx context.Context, request *connect.Request[p
 	}
 	storeContext, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	trace, isCreated, err := c.submitTrace(storeContext, caller, idempotency, request.Msg.GetRequest())
+	trace, isCreated, err := c.submitTrace(storeContext, caller, idempotency, request.Msg.GetRequest(), c.store.ReadInventoryOptimistically)
+	if errors.Is(err, store.ErrInventoryChanged) {
+		trace, isCreated, err = c.submitTrace(storeContext, caller, idempotency, request.Msg.GetRequest(), c.store.ReadSharedInventory)
+	}
 	// The inventory, the limits or the load may have changed since an earlier attempt was accepted. A refusal stands
 	// only if the key is unknown. Looking it up first would cost every new trace a read.
 	earlierAttempts := request.Msg.GetEarlierAttempts()
@@ -78,8 +82,10 @@ func parseIdempotency(submitter string, request *pb.CreateTraceRequest) (store.I
 	return idempotency, err
 }
 
-// submitTrace returns a *connect.Error if it refuses the request.
-func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idempotency store.Idempotency, sent *pb.TraceRequest) (_ *pb.Trace, isCreated bool, _ error) {
+// submitTrace returns a *connect.Error if it refuses the request, and store.ErrInventoryChanged if the result of readInventory was not current.
+func (c *Controller) submitTrace(
+	ctx context.Context, caller auth.Identity, idempotency store.Idempotency, sent *pb.TraceRequest, readInventory func(context.Context) (*store.Inventory, error),
+) (_ *pb.Trace, isCreated bool, _ error) {
 	limits := c.config.Limits
 	request, selector, err := limits.normalizeRequest(sent)
 	if err != nil {
@@ -91,7 +97,7 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 		return nil, false, err
 	}
 	defer c.submissions.release(from)
-	current, err := c.store.ReadSharedInventory(ctx)
+	current, err := readInventory(ctx)
 	if err != nil {
 		return nil, false, err
 	}
@@ -100,8 +106,9 @@ func (c *Controller) submitTrace(ctx context.Context, caller auth.Identity, idem
 	submission, err := limits.resolveRequest(ctx, current, request, selector)
 	returnBuffers()
 	if err != nil {
-		return nil, false, err
+		return nil, false, cmp.Or(c.store.ConfirmInventory(ctx, current), err)
 	}
+	submission.InventoryRevision = current.UnconfirmedRevision
 	admissionLimits, err := c.admitTenant(from, submission.Tenant)
 	if err != nil {
 		return nil, false, err

@@ -109,7 +109,7 @@ func (s *Service) setLocatedNICs(tag mark.Tag, located *locatedNICs) {
 // startOwnerLookup sets the owners of lookup, and returns it to the collector.
 func (c *session) startOwnerLookup(lookup *pb.OwnerLookup) {
 	c.startLookup(mark.Tag(lookup.GetTag()), func(ctx context.Context, plan *pb.TracePlan, _ string) (*pb.ControllerMessage, error) {
-		view, err := c.service.config.Store.ReadInventory(ctx)
+		view, err := c.service.config.Store.ReadInventoryAfterBatch(ctx)
 		if err != nil {
 			return nil, err
 		}

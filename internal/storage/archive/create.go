@@ -14,7 +14,7 @@ import (
 func (a *Archive) CreateTrace(ctx context.Context, reserved store.ReservedTag, submission store.NewTrace) (trace *pb.Trace, created bool, err error) {
 	// The first view may be stale, which costs a second attempt: the creation is conditional on what the index had.
 	current, err := a.waitForRevision(ctx, 0)
-	for isRetry := false; err == nil; isRetry = true {
+	for isRetry, isInventoryStale := false, false; err == nil; isRetry = true {
 		var own, known *index.Entry
 		var state *pb.IndexState
 		var damagedRequestCount uint64
@@ -42,6 +42,9 @@ func (a *Archive) CreateTrace(ctx context.Context, reserved store.ReservedTag, s
 				return trace, trace.GetTag() == uint64(reserved.Tag), err
 			}
 		}
+		if isInventoryStale {
+			return nil, false, store.ErrInventoryChanged
+		}
 		submission.Fence = &store.Fence{ArchiveID: state.GetArchiveId(), EndPosition: state.GetEndPosition()}
 		trace, created, err = a.store.CreateTrace(ctx, reserved, submission)
 		if errors.Is(err, store.ErrSubmissionClosed) { // The key may have been archived before the submission was closed.
@@ -52,6 +55,7 @@ func (a *Archive) CreateTrace(ctx context.Context, reserved store.ReservedTag, s
 		if !errors.Is(err, store.ErrFenced) {
 			return trace, created, err
 		}
+		isInventoryStale = errors.Is(err, store.ErrInventoryChanged)
 		current, err = a.readView(ctx)
 	}
 	return nil, false, err

@@ -66,9 +66,11 @@ type guard struct {
 	tagSpace string
 	// The value of layout.RemovedPositionKey must be less than removedLimit, unless that is empty.
 	removedLimit string
+	// inventoryRevision must be that of the last change of layout.InventoryKey, unless it is 0.
+	inventoryRevision int64
 }
 
-// write is one command of the log.
+// write is one command of the log. Without a command, it only learns the revision of a batch.
 type write struct {
 	// encoded is a pb.StoredBatch with that command. Their concatenation is a pb.StoredBatch too.
 	encoded  []byte
@@ -148,6 +150,13 @@ func (b *batcher) enqueue(request *write) {
 	}
 }
 
+// isPaced reports whether a write at now would wait for a tick.
+func (b *batcher) isPaced(now time.Time) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.busyCount >= batchBurstCount && now.Sub(b.lastStartTime) < burstPause
+}
+
 func signal(channel chan<- struct{}) {
 	select {
 	case channel <- struct{}{}:
@@ -169,7 +178,7 @@ func (b *batcher) run(ctx context.Context) {
 				b.sendBatch(ctx, batch, byteCount, isAtTick)
 				b.mutex.Lock()
 				defer b.mutex.Unlock()
-				if b.inFlightCount, b.inFlightBytes = b.inFlightCount-1, b.inFlightBytes-byteCount; b.queuedBytes > 0 {
+				if b.inFlightCount, b.inFlightBytes = b.inFlightCount-1, b.inFlightBytes-byteCount; b.queuedBytes > 0 || len(b.queues[updatePriority]) > 0 {
 					signal(b.changed)
 				}
 			})

@@ -63,6 +63,9 @@ func addGuard(part *pb.WritePart, added guard) {
 	if limit := added.removedLimit; limit != "" && (len(part.GetRemovedLimit()) == 0 || limit < string(part.GetRemovedLimit())) {
 		part.RemovedLimit = []byte(limit)
 	}
+	if revision := added.inventoryRevision; revision != 0 && !slices.Contains(part.GetInventoryRevisions(), revision) {
+		part.InventoryRevisions = append(part.InventoryRevisions, revision)
+	}
 }
 
 // listGuards returns comparisons that hold only if the guards of all parts do.
@@ -73,6 +76,12 @@ func listGuards(parts []*pb.WritePart) (conditions []clientv3.Cmp) {
 		for _, space := range part.GetTagSpaces() {
 			addGuard(&merged, guard{tagSpace: string(space)})
 		}
+		for _, revision := range part.GetInventoryRevisions() {
+			addGuard(&merged, guard{inventoryRevision: revision})
+		}
+	}
+	for _, revision := range merged.GetInventoryRevisions() {
+		conditions = append(conditions, kv.CompareUnchanged(layout.InventoryKey, revision))
 	}
 	for _, space := range merged.GetTagSpaces() {
 		conditions = append(conditions, kv.CompareValue(layout.TagSpaceKey, string(space)))

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"time"
 
 	"github.com/curiocloud/hoptrace/internal/storage/inventory/table"
 	"github.com/curiocloud/hoptrace/internal/storage/store/kv"
@@ -39,4 +40,14 @@ func (i *Inventory) ScanAllBuckets(ctx context.Context, visit func([]byte)) erro
 		visit(bucket)
 		return nil
 	})
+}
+
+// AssumeUnchangedInventory makes s treat the last change of the inventory as old, until it sees another.
+func AssumeUnchangedInventory(s *Store) { s.inventoryChangeTime.Store(&time.Time{}) }
+
+// AssumeRecentBatches makes s pace its batches until the next has started.
+func AssumeRecentBatches(s *Store) {
+	s.batcher.mutex.Lock()
+	defer s.batcher.mutex.Unlock()
+	s.batcher.busyCount, s.batcher.lastStartTime = batchBurstCount, time.Now().Add(time.Hour)
 }

@@ -19,6 +19,8 @@ type Inventory struct {
 	*table.View
 	// Counts is zero before the first import or update.
 	Counts table.Counts
+	// UnconfirmedRevision is 0 except in a result of ReadInventoryOptimistically.
+	UnconfirmedRevision int64
 
 	head            *pb.StoredInventory
 	headModRevision int64

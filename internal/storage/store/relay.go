@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"sync/atomic"
@@ -14,10 +15,12 @@ import (
 const (
 	// relayTimeout equals the delay after which a direct write is sent again, so a leader's failure costs no more time.
 	relayTimeout = 200 * time.Millisecond
-	// After a failure, as with a slow store or a leader of release 0.3.0, writes are direct for relayRetryDelay.
+	// After a failure, as with a slow store or a leader of an earlier release, writes are direct for relayRetryDelay.
 	relayRetryDelay = 3 * time.Second
 	// Above maxRelayedBytes, the fixed cost of a proposal is a small part of a batch's.
 	maxRelayedBytes = 128 << 10
+	// inventoryGuardPrefix precedes a part with inventory_revisions. No encoded message starts with it.
+	inventoryGuardPrefix = "\x00"
 )
 
 // Relay carries requests to the controller whose member leads etcd.
@@ -43,7 +46,7 @@ func (s *Store) UseRelay(relay Relay) {
 // handleRelayedPart answers a pb.WritePart with the result of combinePart as a varint, or with that of handleRelayedUpdates.
 func (s *Store) handleRelayedPart(ctx context.Context, request []byte) ([]byte, error) {
 	part := &pb.WritePart{}
-	if err := proto.Unmarshal(request, part); err != nil {
+	if err := proto.Unmarshal(bytes.TrimPrefix(request, []byte(inventoryGuardPrefix)), part); err != nil {
 		return nil, err
 	}
 	if len(part.GetInventoryUpdates()) > 0 {
@@ -63,7 +66,11 @@ func (s *Store) relayPart(ctx context.Context, part *pb.WritePart) (revision int
 	}
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
-	answer, err := proto.Marshal(part)
+	var prefix []byte
+	if len(part.GetInventoryRevisions()) > 0 {
+		prefix = []byte(inventoryGuardPrefix)
+	}
+	answer, err := proto.MarshalOptions{}.MarshalAppend(prefix, part)
 	if err == nil {
 		answer, err = relay.SendToLeader(ctx, answer)
 	}

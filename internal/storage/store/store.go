@@ -63,7 +63,9 @@ type Store struct {
 	// recentHead is valid until inventoryChangeCount grows, as it does with each change that s makes or sees.
 	recentHead           atomic.Pointer[inventoryHead]
 	inventoryChangeCount atomic.Int64
-	space                spaceAccount
+	// inventoryChangeTime is when s last saw the inventory change, or loaded it.
+	inventoryChangeTime atomic.Pointer[time.Time]
+	space               spaceAccount
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup

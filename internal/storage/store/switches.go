@@ -243,11 +243,11 @@ func (s *Store) followInventory(ctx context.Context) {
 	_ = s.Follow(ctx, kv.Follower{
 		Keys: layout.KeyRange{Start: layout.InventoryKey, End: layout.InventoryKey + "\x00"},
 		Replace: func([]*mvccpb.KeyValue) {
-			s.inventoryChangeCount.Add(1)
+			s.noteInventoryChange()
 			reload()
 		},
 		Apply: func(event *clientv3.Event) {
-			s.inventoryChangeCount.Add(1)
+			s.noteInventoryChange()
 			head, err := decodeHead(event.Kv, event.Kv.ModRevision)
 			if err != nil || event.Type == mvccpb.DELETE || s.loadSwitchesOf(ctx, head) != nil {
 				reload()

@@ -16,6 +16,9 @@ import (
 // archive beyond NewTrace.Fence.
 var ErrFenced = errors.New("the archive has advanced")
 
+// ErrInventoryChanged accompanies ErrFenced if the inventory no longer has NewTrace.InventoryRevision, so that no copy of the creation can be stored later.
+var ErrInventoryChanged = errors.New("the inventory has changed")
+
 // Fence is the part of the archive in which the caller has looked for a trace and its idempotency key.
 type Fence struct{ ArchiveID, EndPosition uint64 }
 
@@ -26,9 +29,9 @@ func newGuard(reserved ReservedTag, fence *Fence) guard {
 	case fence == nil:
 		return guard{tagSpace: reserved.space}
 	case fence.ArchiveID != uint64(reserved.base):
-		return guard{reserved.space, layout.EncodeUint64(0)}
+		return guard{tagSpace: reserved.space, removedLimit: layout.EncodeUint64(0)}
 	}
-	return guard{reserved.space, layout.EncodeUint64(fence.EndPosition + 1)}
+	return guard{tagSpace: reserved.space, removedLimit: layout.EncodeUint64(fence.EndPosition + 1)}
 }
 
 // NewTrace is a validated and resolved submission. Its strings are UTF-8.
@@ -42,6 +45,8 @@ type NewTrace struct {
 	Plan *pb.TracePlan
 	// Fence is nil only for a store without an archive.
 	Fence *Fence
+	// InventoryRevision is the UnconfirmedRevision of the inventory from which Plan was resolved.
+	InventoryRevision int64
 }
 
 // BuildStored returns the part of the trace that never changes.
@@ -69,6 +74,7 @@ func (s *Store) CreateTrace(ctx context.Context, reserved ReservedTag, submissio
 		return nil, false, fmt.Errorf("create trace: %w", err)
 	}
 	request.guard = newGuard(reserved, submission.Fence)
+	request.guard.inventoryRevision = submission.InventoryRevision
 	var own tracelog.Trace
 	if err := s.commitWrite(ctx, request, func(current *Snapshot) { own, created = current.table.GetTrace(tag) }); err != nil {
 		return nil, false, fmt.Errorf("create trace: %w", err)
@@ -76,7 +82,18 @@ func (s *Store) CreateTrace(ctx context.Context, reserved ReservedTag, submissio
 	if created && own.WriteID == creation.GetWriteId() {
 		return convertTrace(tag, stored), true, nil
 	}
-	return s.explainCreation(ctx, reserved, submission.Idempotency)
+	if created {
+		return s.explainCreation(ctx, reserved, submission.Idempotency)
+	}
+	// This read precedes the search for the trace, which is then final if the inventory has changed.
+	isStale, err := s.hasInventoryChanged(ctx, submission.InventoryRevision)
+	if err != nil {
+		return nil, false, fmt.Errorf("create trace: %w", err)
+	}
+	if trace, created, err = s.explainCreation(ctx, reserved, submission.Idempotency); isStale && errors.Is(err, ErrFenced) {
+		err = errors.Join(err, ErrInventoryChanged)
+	}
+	return trace, created, err
 }
 
 // explainCreation follows a creation that was rejected, or whose trace has changed since.

@@ -536,8 +536,11 @@ type WritePart struct {
 	ExpiredRunIds []uint64 `protobuf:"fixed64,5,rep,packed,name=expired_run_ids,json=expiredRunIds,proto3" json:"expired_run_ids,omitempty"`
 	// A part with these has nothing else. The answer has one byte for each: a store.relayOutcome.
 	InventoryUpdates []*RelayedUpdate `protobuf:"bytes,180,rep,name=inventory_updates,json=inventoryUpdates,proto3" json:"inventory_updates,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The commands are stored only if the inventory's last change has each of these revisions. Such a part is sent after a zero
+	// byte, so that a leader of 0.4.0 refuses it and does not ignore the condition.
+	InventoryRevisions []int64 `protobuf:"varint,440,rep,packed,name=inventory_revisions,json=inventoryRevisions,proto3" json:"inventory_revisions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WritePart) Reset() {
@@ -608,6 +611,13 @@ func (x *WritePart) GetExpiredRunIds() []uint64 {
 func (x *WritePart) GetInventoryUpdates() []*RelayedUpdate {
 	if x != nil {
 		return x.InventoryUpdates
+	}
+	return nil
+}
+
+func (x *WritePart) GetInventoryRevisions() []int64 {
+	if x != nil {
+		return x.InventoryRevisions
 	}
 	return nil
 }
@@ -1901,7 +1911,7 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\x11StoredLateRecords\x12;\n" +
 	"\flate_records\x18\x01 \x03(\v2\x18.hoptrace.v1.LateRecordsR\vlateRecords\"E\n" +
 	"\vStoredBatch\x126\n" +
-	"\bcommands\x18\x01 \x03(\v2\x1a.hoptrace.v1.StoredCommandR\bcommands\"\x95\x02\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1a.hoptrace.v1.StoredCommandR\bcommands\"\xc7\x02\n" +
 	"\tWritePart\x12\x1a\n" +
 	"\bcommands\x18\x01 \x01(\fR\bcommands\x12\x1d\n" +
 	"\n" +
@@ -1909,7 +1919,8 @@ const file_hoptrace_v1_storage_proto_rawDesc = "" +
 	"\rremoved_limit\x18\x03 \x01(\fR\fremovedLimit\x126\n" +
 	"\theartbeat\x18\x04 \x01(\v2\x18.hoptrace.v1.BackupValueR\theartbeat\x12&\n" +
 	"\x0fexpired_run_ids\x18\x05 \x03(\x06R\rexpiredRunIds\x12H\n" +
-	"\x11inventory_updates\x18\xb4\x01 \x03(\v2\x1a.hoptrace.v1.RelayedUpdateR\x10inventoryUpdates\"`\n" +
+	"\x11inventory_updates\x18\xb4\x01 \x03(\v2\x1a.hoptrace.v1.RelayedUpdateR\x10inventoryUpdates\x120\n" +
+	"\x13inventory_revisions\x18\xb8\x03 \x03(\x03R\x12inventoryRevisions\"`\n" +
 	"\rRelayedUpdate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0esince_revision\x18\x02 \x01(\x03R\rsinceRevision\x12\x18\n" +
