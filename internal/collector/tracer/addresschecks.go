@@ -108,12 +108,20 @@ func (s *session) findAddressName(holderID string) string {
 
 // isSilentOnUnderlay reports whether the echoes of a sender show that s does not run. The trace then does not wait for it.
 func (k *linkWatcher) isSilentOnUnderlay(s *session) bool {
-	isSilence := func(period *pb.AddressPeriod) bool {
-		return period.GetSilentSwitchId() == s.switchID && time.Duration(period.GetEnd()-period.GetStart()) >= fact.MinEchoSilence
+	if len(k.plan.GetFailoverGroups()) == 0 || s.state != pb.ArmState_unreachable {
+		return false
 	}
-	return len(k.plan.GetFailoverGroups()) > 0 && s.state == pb.ArmState_unreachable && k.hasSession(func(sender *session) bool {
-		return slices.ContainsFunc(sender.epoch.Watermark().GetAddressPeriods(), isSilence)
-	})
+	if !k.hasCurrentSilences {
+		k.underlaySilentIDs, k.hasCurrentSilences = k.underlaySilentIDs[:0], true
+		for _, sender := range k.sessions {
+			for _, period := range sender.epoch.Watermark().GetAddressPeriods() {
+				if time.Duration(period.GetEnd()-period.GetStart()) >= fact.MinEchoSilence {
+					k.underlaySilentIDs = append(k.underlaySilentIDs, period.GetSilentSwitchId())
+				}
+			}
+		}
+	}
+	return slices.Contains(k.underlaySilentIDs, s.switchID)
 }
 
 // awaitEchoes makes the verdict wait for the period that covers the packets of group, if they have gone missing on a checked link.

@@ -27,6 +27,9 @@ type silentLink struct {
 type linkWatcher struct {
 	*traceProgress
 	standbyRings standbyRings
+	// underlaySilentIDs are the switches that the watermarks show not to run, unless a report has since cleared hasCurrentSilences.
+	underlaySilentIDs  []string
+	hasCurrentSilences bool
 }
 
 // countSilentLinks starts counters on each link whose receiver sees no mark, or no longer does.

@@ -113,7 +113,12 @@ func (t *Tracer) updateSession(s *session) {
 		s.backlogTime = max(s.backlogTime, t.config.GetBacklogTime(s.switchID))
 	}
 	state := s.deriveState(t.now)
-	if state != pb.ArmState_released && s.unansweredSince != unset && t.now-s.unansweredSince >= timing.answerTimeout && t.path.getSharedOutage(s) > 0 {
+	s.sharedOutage, s.isDown = 0, false
+	isOverdue := state != pb.ArmState_released && s.unansweredSince != unset && t.now-s.unansweredSince >= timing.answerTimeout
+	if t.config.GetOutage != nil && (isOverdue || state == pb.ArmState_unreachable) {
+		s.sharedOutage, s.isDown = t.config.GetOutage(s.switchID)
+	}
+	if s.sharedOutage > 0 {
 		// No backlog holds the reply of a switch that no collector reaches. Its dial may be queued, and report no failure for long.
 		state = pb.ArmState_unreachable
 	}
@@ -122,11 +127,7 @@ func (t *Tracer) updateSession(s *session) {
 		t.analysis.noteChange(t.analyzer.classifyStateChange(s))
 	}
 	s.isReachedByOthers = s.state == pb.ArmState_unreachable && (s.isReachedByOthers || t.isCutOff(s))
-	s.sharedOutage, s.isDown = 0, false
-	if s.state == pb.ArmState_unreachable && t.config.GetOutage != nil {
-		s.sharedOutage, s.isDown = t.config.GetOutage(s.switchID)
-	}
-	s.isDown = s.isDown || t.links.isSilentOnUnderlay(s)
+	s.isDown = s.isDown && s.state == pb.ArmState_unreachable || t.links.isSilentOnUnderlay(s)
 	if s.agentEndTime != unset {
 		s.agentEndTime = min(s.agentEndTime, t.now-s.measureOutage(t.now))
 	}

@@ -219,6 +219,7 @@ func (t *Tracer) HandleStatus(now time.Duration, switchID string, status *pb.Hop
 	t.analysis.noteChange(t.analyzer.classifyStatus(s, status))
 	t.analysis.noteReport(t.now, switchID)
 	t.endLocalFailure(s)
+	t.links.hasCurrentSilences = t.links.hasCurrentSilences && status.GetEpoch() == s.status.GetEpoch()
 	s.acceptStatus(t.now, status, t.log.FindEpoch(switchID, status.GetEpoch()))
 	t.path.followStatus(s, status)
 	t.links.watchStandbys(s, status)
@@ -238,7 +239,7 @@ func (t *Tracer) HandleBatch(now time.Duration, switchID string, batch *pb.Recor
 	if delay := s.acceptBatch(t.now, batch); delay >= timing.answerTimeout && t.analysis.backlogEnd == 0 {
 		t.analysis.backlogStart, t.analysis.backlogEnd = t.now, t.now+min(delay, timing.maxBacklogWait)
 	}
-	t.log.ReceiveTime = t.now
+	t.log.ReceiveTime, t.links.hasCurrentSilences = t.now, false
 	lackedRound := t.analyzer.lacksRoundWatermark(s)
 	err := t.log.AddBatch(switchID, batch)
 	t.analysis.noteChange(t.analyzer.classifyBatch(batch, lackedRound && !t.analyzer.lacksRoundWatermark(s)))

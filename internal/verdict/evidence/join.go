@@ -113,6 +113,7 @@ func (l *Log) HasCompactRecords() bool { return l.join.leaves.count > 0 || l.joi
 // not be summarized afterwards.
 func (l *Log) StartAttachment() {
 	l.join.isDecided = true
+	l.freeSummaryState()
 	// No summary has checked the visits that joined since the verdict's.
 	for _, run := range l.runs {
 		for index := 0; index < len(run.records) && len(l.join.surplusIDs) > 0; index++ {

@@ -92,6 +92,7 @@ type Log struct {
 	counters     flowCounters
 	join         joinState
 	outerHeaders outerHeaderTable
+	activity     activity
 	// restartedSwitchIDs has the switch of each epoch that is not the first of its switch.
 	restartedSwitchIDs []string
 	// foreignFlowIndexes has the first flow of each packet that the latest summary has excluded for a reused tuple or a shared mark.
@@ -123,6 +124,9 @@ func (l *Log) FindEpoch(switchID string, epochID uint64) *Epoch {
 // FindLastActivity returns, on the collector's clock, an upper bound on the time of the latest leave to a tunnel and
 // a lower bound on the time of the latest mark.
 func (l *Log) FindLastActivity() (lastLeaveTime, lastMarkTime time.Duration) {
+	if l.activity.isCurrent {
+		return l.activity.lastLeaveTime, l.activity.lastMarkTime
+	}
 	leaveTime, markTime := fact.DistantPast, fact.DistantPast
 	for _, epoch := range l.epochs {
 		if epoch.lastLeaveTime != fact.DistantPast && epoch.clock.IsKnown() {
@@ -132,7 +136,14 @@ func (l *Log) FindLastActivity() (lastLeaveTime, lastMarkTime time.Duration) {
 			markTime = max(markTime, epoch.clock.Earliest(epoch.lastMarkTime))
 		}
 	}
-	return time.Duration(leaveTime), time.Duration(markTime)
+	l.activity = activity{time.Duration(leaveTime), time.Duration(markTime), true}
+	return l.activity.lastLeaveTime, l.activity.lastMarkTime
+}
+
+// activity is the latest result of FindLastActivity. A clock sample or a record clears isCurrent.
+type activity struct {
+	lastLeaveTime, lastMarkTime time.Duration
+	isCurrent                   bool
 }
 
 func (l *Log) openEpoch(switchID string, epochID uint64) (*Epoch, error) {
@@ -168,6 +179,7 @@ func (l *Log) AddStatus(switchID string, status *pb.HopStatus, responseTime time
 		ReplyTime: status.GetReplyTime(), ResponseTime: int64(responseTime),
 	}
 	epoch.addClockSample(sample)
+	l.activity.isCurrent = false
 	// An agent of 0.4.0, which accepts no keys, reports no predecessor if its record file is new.
 	epoch.hasFingerprints, epoch.hasPredecessor = status.GetHasFingerprints(), status.GetHasPredecessor() || status.GetHasCompactMarks() && !status.GetAcceptsClaimedKeys()
 	epoch.facts.AgentStartTime, epoch.facts.DatapathUptime = status.GetAgentStartTime(), status.GetDatapathUptime()
@@ -302,7 +314,7 @@ func (l *Log) addRecords(epoch *Epoch, batch *pb.RecordBatch, flowIndexes []uint
 
 // addRun adds run, which is not empty and has no record that epoch holds.
 func (l *Log) addRun(epoch *Epoch, run recordRun) {
-	l.runs = append(l.runs, run)
+	l.runs, l.activity.isCurrent = append(l.runs, run), false
 	l.recordCount += len(run.records)
 	held := span{run.firstSequence, run.firstSequence + uint32(len(run.records))}
 	epoch.held, epoch.accounted = epoch.held.add(held), epoch.accounted.add(held)

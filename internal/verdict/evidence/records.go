@@ -171,6 +171,17 @@ func (l *Log) compareRecords(left, right *record) int {
 // CountRecords returns the records that the log keeps in memory.
 func (l *Log) CountRecords() int { return l.recordCount + l.join.unjoinedCount }
 
+// freeSummaryState frees what only summaries read. A trace that waits for a dead switch is attached for minutes.
+func (l *Log) freeSummaryState() {
+	l.queries, l.deficitEnds, l.listingStarts, l.counters.deliveryReadings = nil, nil, nil, nil
+	for index := range l.counters.list {
+		l.counters.list[index].readings, l.counters.list[index].discards = nil, nil
+	}
+	for _, epoch := range l.epochs {
+		epoch.queries.byID, epoch.queries.open, epoch.requestedReadings, epoch.hopSnapshots = nil, nil, nil, nil
+	}
+}
+
 // DiscardRecords frees the records, all of which must be stored. Their sequence numbers stay, so that a repeated
 // record is still recognized. The log must not be summarized afterwards.
 func (l *Log) DiscardRecords() { l.runs, l.recordCount = nil, 0 }
