@@ -17,7 +17,7 @@ import (
 const (
 	// heartbeatTimeout bounds the attempts at one heartbeat, so that its wall time and its collectors stay current.
 	heartbeatTimeout = 3 * time.Second
-	// The list of outages accompanies every outageTickCount-th tick.
+	// The list of outages follows every outageTickCount-th tick.
 	outageTickCount = 2
 )
 
@@ -156,9 +156,8 @@ func (s *Service) noteAllTracesLocked(session *session) {
 func (s *Service) sendTicksLocked() {
 	addresses := s.membership.GetControllerAddresses()
 	controllerNames := slices.Sorted(maps.Keys(addresses))
-	var outages *ownership.OutageShares
 	if s.membership.GetOwnSequence()%outageTickCount == 0 {
-		outages = s.refreshOutagesLocked()
+		signal(s.outageRequests)
 	}
 	for _, session := range s.sessions {
 		index := slices.Index(s.liveNames, session.name)
@@ -169,9 +168,6 @@ func (s *Service) sendTicksLocked() {
 		message.Tick = &pb.Tick{
 			ControllerAddresses: addresses, IsPreferred: isPreferred, OwnerCount: uint32(len(s.ownerNames)), SwitchMarkBudget: s.config.SwitchMarkBudget,
 			MaxEvidenceFormat: fact.FormatVersion,
-		}
-		if session.subscription != nil && outages != nil {
-			message.Outages = outages.GetList(session.name)
 		}
 	}
 }

@@ -50,12 +50,13 @@ func (c *session) subscribe(request *pb.AssignmentRequest) error {
 	if err := s.waitUntilCurrent(c.ctx); err != nil {
 		return err
 	}
+	outages := s.refreshOutages().GetList(c.name)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	c.subscription = ownership.NewSubscription(c.name, s.ownerNames, request)
 	c.directoryRequest.Store(&directoryRequest{request.GetDirectoryId(), request.GetAcceptsPartialDirectory(), request.GetAcceptsDirectoryParts()})
 	c.updateRankingLocked()
-	c.getMessageLocked().Outages = s.refreshOutagesLocked().GetList(c.name)
+	c.getMessageLocked().Outages = outages
 	s.noteAllTracesLocked(c)
 	return nil
 }

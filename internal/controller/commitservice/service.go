@@ -63,6 +63,14 @@ type Service struct {
 	clockSettled     chan struct{}
 	progressRequests chan struct{}
 	backlog          atomic.Pointer[ownership.Backlog]
+	// outageRequests wakes sendOutages. notices is nil before the first list of outages.
+	outageRequests chan struct{}
+	notices        atomic.Pointer[map[mark.Tag][]*pb.Uncertainty]
+
+	// healthMutex guards health. A pass over the switches of a dead zone takes tens of milliseconds, in which the log must still be
+	// applied, so nothing waits for healthMutex while it holds mutex.
+	healthMutex sync.Mutex
+	health      *ownership.SwitchHealth
 
 	mutex  sync.Mutex // Guards the fields below, and those of each session that say so.
 	traces map[mark.Tag]*activeTrace
@@ -81,8 +89,6 @@ type Service struct {
 	// liveNames are the names of collectors. table ranks ownerNames, those of them that own traces.
 	liveNames, ownerNames []string
 	table                 *ownership.Table
-	health                *ownership.SwitchHealth
-	notices               map[mark.Tag][]*pb.Uncertainty
 	sessions              []*session
 	// reportBudgets has the bytes that each collector with a session may still send, by its name.
 	reportBudgets map[string]*semaphore.Weighted
@@ -104,7 +110,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, clockOrigin: time.Now(), runID: rand.Uint64(), clockSettled: make(chan struct{}), progressRequests: make(chan struct{}, 1),
 		traces: map[mark.Tag]*activeTrace{}, reportBudgets: map[string]*semaphore.Weighted{}, table: ownership.NewTable(nil),
-		health: ownership.NewSwitchHealth(cmp.Or(config.SwitchDownAfter, ownership.DefaultSwitchDownAfter)),
+		outageRequests: make(chan struct{}, 1), health: ownership.NewSwitchHealth(cmp.Or(config.SwitchDownAfter, ownership.DefaultSwitchDownAfter)),
 	}
 	s.backlog.Store(&ownership.Backlog{})
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -120,6 +126,7 @@ func (s *Service) Run(ctx context.Context) error {
 		HandleListing: sync.OnceFunc(func() {
 			heartbeats.Go(s.sendHeartbeats)
 			heartbeats.Go(s.endUnservedTraces)
+			heartbeats.Go(s.sendOutages)
 		}),
 	})
 	s.mutex.Lock()

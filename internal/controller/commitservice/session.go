@@ -139,8 +139,12 @@ func (c *session) readReports(connection net.Conn, proposals chan<- *receivedRep
 		if status := report.GetStatus(); status != nil {
 			c.status, c.unansweredCount = copyStatus(c.name, status), 0
 		}
-		s.health.AddReport(s.now(), c.name, report.GetSwitches())
 		s.mutex.Unlock()
+		if report.GetSwitches() != nil {
+			s.healthMutex.Lock()
+			s.health.AddReport(s.now(), c.name, report.GetSwitches())
+			s.healthMutex.Unlock()
+		}
 		if report.GetAssignmentRequest() != nil || len(report.GetCommits())+len(report.GetNicLookupTags())+len(report.GetOwnerLookups()) > 0 {
 			select {
 			case proposals <- report:

@@ -36,17 +36,21 @@ type WaitingTrace struct {
 
 // ListWaitedSwitches returns the switches on which traces of the tenants that isVisible accepts wait, most traces first.
 func (s *Service) ListWaitedSwitches(isVisible func(tenant string) bool) (switches []WaitedSwitch) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	_, liveCount := s.getOwners()
+	s.healthMutex.Lock()
+	defer s.healthMutex.Unlock()
 	now := s.now()
 	for _, outage := range s.health.ListAwaitedOutages(now) {
+		if !s.isListed(now, outage, liveCount) {
+			continue
+		}
 		waited := WaitedSwitch{ID: outage.GetSwitchId(), Duration: time.Duration(outage.GetDuration()), IsDown: outage.GetIsDown()}
 		for _, tag := range s.health.ListWaitingTraces(now, waited.ID) {
-			if trace := s.traces[tag]; trace != nil && !trace.State.GetDecided() && isVisible(trace.stored.Tenant) {
-				waited.Traces = append(waited.Traces, WaitingTrace{tag, trace.stored.Tenant})
+			if tenant, isRunning := s.getRunningTenant(tag); isRunning && isVisible(tenant) {
+				waited.Traces = append(waited.Traces, WaitingTrace{tag, tenant})
 			}
 		}
-		if len(waited.Traces) > 0 && s.isListedLocked(now, outage) {
+		if len(waited.Traces) > 0 {
 			waited.CertificateRefusal = s.health.GetCertificateRefusal(now, waited.ID)
 			switches = append(switches, waited)
 		}
@@ -57,13 +61,14 @@ func (s *Service) ListWaitedSwitches(isVisible func(tenant string) bool) (switch
 
 // CountWaitedSwitches returns the length of ListWaitedSwitches for all tenants. It reads only one trace of most switches.
 func (s *Service) CountWaitedSwitches() (count int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	_, liveCount := s.getOwners()
+	s.healthMutex.Lock()
+	defer s.healthMutex.Unlock()
 	now := s.now()
 	for _, outage := range s.health.ListAwaitedOutages(now) {
 		for tag := range s.health.IterateWaitingTraces(now, outage.GetSwitchId()) {
-			if trace := s.traces[tag]; trace != nil && !trace.State.GetDecided() {
-				if s.isListedLocked(now, outage) {
+			if _, isRunning := s.getRunningTenant(tag); isRunning {
+				if s.isListed(now, outage, liveCount) {
 					count++
 				}
 				break
@@ -71,6 +76,22 @@ func (s *Service) CountWaitedSwitches() (count int) {
 		}
 	}
 	return count
+}
+
+// getOwners returns the collectors that own traces, and the number of live ones.
+func (s *Service) getOwners() (ownerNames []string, liveCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.ownerNames, len(s.liveNames)
+}
+
+func (s *Service) getRunningTenant(tag mark.Tag) (tenant string, isRunning bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if trace := s.traces[tag]; trace != nil && !trace.State.GetDecided() {
+		return trace.stored.Tenant, true
+	}
+	return "", false
 }
 
 // ToMessage returns w as the API shows it. formatID returns the ID of a trace.
@@ -88,19 +109,41 @@ func (w WaitedSwitch) ToMessage(formatID func(mark.Tag) string) *pb.UnreachableS
 
 // ListNotices returns the unreachable switches on the path of the trace with tag, as of the last list of outages.
 func (s *Service) ListNotices(tag mark.Tag) []*pb.Uncertainty {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.notices[tag]
+	if notices := s.notices.Load(); notices != nil {
+		return (*notices)[tag]
+	}
+	return nil
 }
 
-// refreshOutagesLocked returns the lists for the collectors, and updates the notices.
-func (s *Service) refreshOutagesLocked() *ownership.OutageShares {
+// sendOutages gives each subscriber its list at each value of outageRequests, until s.ctx ends.
+func (s *Service) sendOutages() {
+	for {
+		select {
+		case <-s.outageRequests:
+		case <-s.ctx.Done():
+			return
+		}
+		shares := s.refreshOutages()
+		s.mutex.Lock()
+		for _, session := range s.sessions {
+			if session.subscription != nil {
+				session.getMessageLocked().Outages = shares.GetList(session.name)
+			}
+		}
+		s.mutex.Unlock()
+	}
+}
+
+// refreshOutages returns the lists for the collectors, and updates the notices.
+func (s *Service) refreshOutages() *ownership.OutageShares {
+	ownerNames, liveCount := s.getOwners()
+	s.healthMutex.Lock()
+	defer s.healthMutex.Unlock()
 	now := s.now()
-	shares := s.health.ShareOutages(now, s.ownerNames)
-	s.notices = map[mark.Tag][]*pb.Uncertainty{}
+	shares, notices := s.health.ShareOutages(now, ownerNames), map[mark.Tag][]*pb.Uncertainty{}
 	for _, outage := range shares.All {
 		tags := s.health.ListWaitingTraces(now, outage.GetSwitchId())
-		if len(tags) == 0 || !s.isListedLocked(now, outage) {
+		if len(tags) == 0 || !s.isListed(now, outage, liveCount) {
 			continue
 		}
 		notice := &pb.Uncertainty{
@@ -108,16 +151,18 @@ func (s *Service) refreshOutagesLocked() *ownership.OutageShares {
 			Detail: s.health.GetCertificateRefusal(now, outage.GetSwitchId()),
 		}
 		for _, tag := range tags {
-			s.notices[tag] = append(s.notices[tag], notice)
+			notices[tag] = append(notices[tag], notice)
 		}
 	}
+	s.notices.Store(&notices)
 	return shares
 }
 
-// isListedLocked gives the other collectors time to report that they reach the switch: a timeout is old when it is first reported.
-func (s *Service) isListedLocked(now time.Duration, outage *pb.SwitchOutage) bool {
+// isListed gives the other collectors time to report that they reach the switch: a timeout is old when it is first reported. The caller
+// holds healthMutex.
+func (s *Service) isListed(now time.Duration, outage *pb.SwitchOutage, liveCount int) bool {
 	duration := time.Duration(outage.GetDuration())
-	if len(s.liveNames) > 1 {
+	if liveCount > 1 {
 		duration = min(duration, s.health.GetReportedDuration(now, outage.GetSwitchId()))
 	}
 	return duration >= minListedOutage || outage.GetIsDown()
