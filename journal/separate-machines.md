@@ -135,3 +135,13 @@ sharing each of 3 machines of 1 core. 1,200 traces, gates 0, 100% conclusive, ex
 1. Do its seven clauses hold with 100,000 switches, a real power loss, and a delay between the zones?
 2. Where does the time of `peak` go when no node competes with the stand-ins for a core, and which machines are last?
 3. Do `backlog` and `peak-outage` now meet their targets? Their last runs here did not.
+
+## The questions for 0.4.1
+
+In the flood of `zone-loss --scale 0.406`, one machine of 32 cores is full, and the stand-ins take over half of it ([where-the-time-goes.md](where-the-time-goes.md)). Its waits therefore measure the lab as much as the product.
+At a quarter of that size and the same load for each core, the wait p99 is now 27.5 s.
+
+1. Does the full `zone-loss` keep a wait p99 of 28 s when the nodes have cores of their own, and what do its slowest traces wait for?
+2. Can 50,000 traces mark at once (`headroom`)?
+
+The first needs 3 controllers, 6 collectors, a machine for the clients, and about 45 cores of switches. Machines that are half idle kept up before, and the tunnel of each takes about a core, so the switches get 20 machines of 8.
