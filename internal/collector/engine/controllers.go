@@ -17,6 +17,11 @@ const (
 	// slow store, all ticks are further apart than maxPrimarySilence.
 	settlingTime    = 10 * time.Second
 	silentTickCount = 3
+	// A change discards the queued commits and costs the next controller a pass over all traces, so overloaded controllers would
+	// cause one change after another. Each within settlingTime of the last therefore doubles the silence that the next needs, from the
+	// second on and up to maxBackoffCount times. That ends after backoffPeriod without a change. See journal/overload-collapse.md.
+	maxBackoffCount = 3
+	backoffPeriod   = 30 * time.Second
 	// The collector moves to a controller that has been the preferred one for preferredTickCount ticks.
 	preferredTickCount = 20
 	// maxReportBytes is the size of commits at which a report is sent without waiting for the end of the iteration.
@@ -50,8 +55,9 @@ type Session struct {
 type controllers struct {
 	sessions []*Session
 	primary  *Session
-	// switchTime is when primary last changed.
-	switchTime time.Duration
+	// switchTime is when primary last changed. quickSwitchCount changes have come within settlingTime of the previous one.
+	switchTime       time.Duration
+	quickSwitchCount int
 	// report waits for flush. Its commits have reportBytes.
 	report      *pb.CollectorReport
 	reportBytes int
@@ -120,11 +126,14 @@ func (c *controllers) shouldSwitchTo(session *Session, now time.Duration) bool {
 	if c.primary == nil {
 		return true
 	}
-	isSettled := now-c.switchTime >= settlingTime
-	if now-c.primary.receiveTime >= maxPrimarySilence && (isSettled || session.aloneTickCount >= silentTickCount) {
+	isSettled, backoffCount := now-c.switchTime >= settlingTime, 0
+	if now-c.switchTime < backoffPeriod {
+		backoffCount = min(max(0, c.quickSwitchCount-1), maxBackoffCount)
+	}
+	if now-c.primary.receiveTime >= maxPrimarySilence<<backoffCount && (isSettled || session.aloneTickCount >= silentTickCount) {
 		return true
 	}
-	return session.preferredCount >= preferredTickCount && c.primary.preferredCount == 0
+	return backoffCount == 0 && session.preferredCount >= preferredTickCount && c.primary.preferredCount == 0
 }
 
 // setPrimary ends the session of the previous primary, whose messages in flight describe changes to an older state.
@@ -137,6 +146,11 @@ func (e *Engine) setPrimary(session *Session, now time.Duration) {
 	e.config.Logger.Info("taking assignments from a controller", "controller", session.name, "trace_count", len(e.traces))
 	for _, other := range c.sessions {
 		other.aloneTickCount = 0
+	}
+	if now-c.switchTime < settlingTime {
+		c.quickSwitchCount++
+	} else if now-c.switchTime >= backoffPeriod {
+		c.quickSwitchCount = 0
 	}
 	c.primary, c.switchTime, c.report, c.reportBytes = session, now, nil, 0
 	e.requestAssignments(session)

@@ -59,6 +59,7 @@ type pendingCommit struct {
 	// request is nil once the update has been refused.
 	request   *pb.Commit
 	encodeErr error
+	startTime time.Duration
 }
 
 // event passes something to a tracer. Those of different drivers may run in parallel.
@@ -127,7 +128,7 @@ func (d *driver) advance() {
 		if len(encoded) > commit.MaxUpdateBytes {
 			err = fmt.Errorf("the update has %d bytes, expected at most %d", len(encoded), commit.MaxUpdateBytes)
 		}
-		d.pending = &pendingCommit{update, &pb.Commit{Tag: uint64(d.tag), ExpectedVersion: d.actions.ExpectedVersion, Update: encoded}, err}
+		d.pending = &pendingCommit{update, &pb.Commit{Tag: uint64(d.tag), ExpectedVersion: d.actions.ExpectedVersion, Update: encoded}, err, d.engine.config.Now()}
 	}
 }
 
@@ -216,6 +217,7 @@ func (d *driver) handleState(state *pb.TraceState, version int64, writeID uint64
 		d.queueEvent(func(now time.Duration) { d.tracer.HandleState(now, state, version) })
 		return
 	}
+	d.engine.startQueue.commits.noteAnswer(d.engine.config.Now() - pending.startTime)
 	if verdict := pending.update.GetVerdict(); verdict != nil && state != nil && writeID == pending.request.GetWriteId() {
 		d.engine.metrics.countVerdict(verdict)
 	}
@@ -274,7 +276,7 @@ func (d *driver) startCommit() {
 		d.handleRefusal(err.Error())
 		return
 	}
-	d.pending.request.WriteId = d.engine.config.NewID()
+	d.pending.request.WriteId, d.engine.startQueue.commits.isAwaited = d.engine.config.NewID(), true
 	d.repeatCommit()
 }
 

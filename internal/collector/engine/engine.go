@@ -127,7 +127,7 @@ func (e *Engine) RunIteration(hasMoreInput bool) (hasMoreWork bool) {
 	e.controllers.flush()
 	loop.changedLinks.process(now, (*link).sendRequests, (*link).updateState)
 	hasMoreWork = hasMoreInput || loop.batchBytes > 0 || len(loop.pathWork.changed.items)+len(loop.batchClassWork.changed.items) > 0
-	if loop.measureDelay(now()) < maxQueueingDelay && !hasMoreInput {
+	if endTime := now(); max(endTime-startTime, loop.measureDelay(endTime)) < maxQueueingDelay && !hasMoreInput {
 		e.startQueue.hasCaughtUp = true
 	}
 	return hasMoreWork

@@ -122,3 +122,46 @@ func TestFloodKeepsTheCollectorBusyAndItsBacklogShort(t *testing.T) {
 		}
 	}
 }
+
+func TestOverloadedControllersDoNotCauseOneChangeOfThePrimaryAfterAnother(t *testing.T) {
+	const tickInterval, subscriptionTime = 200 * time.Millisecond, 3 * time.Second
+	w := newTestWorld(t)
+	primary, other, changeCount := w.connectController(), w.connectController(), 0
+	// A controller sends nothing for subscriptionTime after it has become the primary.
+	for endTime := w.now + time.Minute; w.now < endTime; w.runFor(tickInterval) {
+		if w.now >= w.controllers.switchTime+subscriptionTime {
+			primary.sendTick(false)
+		}
+		if other.sendTick(false); primary.isClosed {
+			primary, other, changeCount = other, w.connectController(), changeCount+1
+		}
+	}
+	if changeCount > 1+maxBackoffCount {
+		t.Errorf("the primary changed %d times, expected at most %d", changeCount, 1+maxBackoffCount)
+	}
+	primary.sendTick(false)
+	w.runFor(maxPrimarySilence)
+	if other.sendTick(false); !primary.isClosed {
+		t.Errorf("a settled primary is kept after a silence of %s", maxPrimarySilence)
+	}
+}
+
+func TestSlowCommitsLowerTheLimitAndAnOutageOfTheStoreKeepsIt(t *testing.T) {
+	q := &startQueue{limit: runningLimit{count: 1000}}
+	runPeriods := func(latency time.Duration) {
+		for range 5 {
+			if q.commits.isAwaited = true; latency > 0 {
+				q.commits.noteAnswer(latency)
+			}
+			runSaturatedPeriods(q, 1, 0)
+		}
+	}
+	runPeriods(10 * time.Millisecond)
+	previousCount := q.limit.count
+	if runPeriods(0); q.limit.count != previousCount {
+		t.Errorf("limit = %d after periods without an answer, expected %d", q.limit.count, previousCount)
+	}
+	if runPeriods(2 * maxCommitDelay); q.limit.count >= previousCount {
+		t.Errorf("limit = %d after slow commits, expected less than %d", q.limit.count, previousCount)
+	}
+}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,8 @@ const (
 	// baselinePeriodCount by maxQueueingDelay. A delay that lasts for all of those is the network's own.
 	maxQueueingDelay    = 300 * time.Millisecond
 	baselinePeriodCount = 30
+	// It is also congested if its fastest commit exceeds the least of those periods by maxCommitDelay.
+	maxCommitDelay = time.Second
 	// From minCongestedCount congested periods in a row, each lowers the limit. Each other period in which traces wait raises it.
 	minCongestedCount = 2
 	// A trace starts at the latest when its window and startMargin remain until its deadline.
@@ -43,30 +46,61 @@ type startQueue struct {
 	// startInterval is the mean time between those starts.
 	startInterval atomic.Int64
 
-	recentRoundTrips []time.Duration
-	congestedCount   int
+	roundTrips     delayBaseline
+	commits        commitLatencies
+	congestedCount int
 	// hasCaughtUp is set if an iteration of this period has left no input, and drivers waited for less than maxQueueingDelay.
 	hasCaughtUp bool
+}
+
+// delayBaseline has a duration for each of the latest baselinePeriodCount periods that had one.
+type delayBaseline []time.Duration
+
+// measureExcess adds duration, unless it is 0, and returns by how much it exceeds the least.
+func (b *delayBaseline) measureExcess(duration time.Duration) time.Duration {
+	if duration == 0 {
+		return 0
+	}
+	*b = append((*b)[max(0, len(*b)+1-baselinePeriodCount):], duration)
+	return duration - slices.Min(*b)
+}
+
+// commitLatencies shows whether the controllers keep up with the running traces.
+type commitLatencies struct {
+	// minLatency is that of the current period, or 0. isAwaited is set if a commit has begun since the last answer.
+	minLatency time.Duration
+	isAwaited  bool
+	baseline   delayBaseline
+}
+
+func (c *commitLatencies) noteAnswer(latency time.Duration) {
+	c.minLatency, c.isAwaited = max(1, min(cmp.Or(c.minLatency, latency), latency)), false
+}
+
+// endPeriod returns isUnknown if no commit was answered. That may be an outage of the store, after which a low limit would only delay the traces.
+func (c *commitLatencies) endPeriod() (isSlow, isUnknown bool) {
+	isSlow, isUnknown = c.baseline.measureExcess(c.minLatency) > maxCommitDelay, c.isAwaited && c.minLatency == 0
+	c.minLatency = 0
+	return isSlow, isUnknown
 }
 
 // endPeriod adjusts the limit. roundTrip is the fleet's, or 0 if too few switches have answered.
 func (q *startQueue) endPeriod(roundTrip time.Duration, runningCount int) {
 	q.measureStartInterval()
-	var delay time.Duration
-	if roundTrip > 0 {
-		q.recentRoundTrips = append(q.recentRoundTrips[max(0, len(q.recentRoundTrips)+1-baselinePeriodCount):], roundTrip)
-		delay = roundTrip - slices.Min(q.recentRoundTrips)
-	}
-	isCongested := !q.hasCaughtUp || delay > maxQueueingDelay
+	delay := q.roundTrips.measureExcess(roundTrip)
+	hasSlowCommits, lacksCommits := q.commits.endPeriod()
+	isCongested := !q.hasCaughtUp || delay > maxQueueingDelay || hasSlowCommits
 	q.hasCaughtUp = false
-	if q.congestedCount++; !isCongested {
+	if isCongested {
+		q.congestedCount++
+	} else if !lacksCommits {
 		q.congestedCount = 0
 	}
 	endedCount := max(0, q.enteredCount-runningCount)
 	switch q.enteredCount = runningCount; {
-	case q.congestedCount >= minCongestedCount:
+	case isCongested && q.congestedCount >= minCongestedCount:
 		q.limit.lower(runningCount, endedCount, delay)
-	case isCongested:
+	case isCongested, lacksCommits:
 	case q.waitingCount.Load() == 0:
 		q.limit.reset(runningCount)
 	default:
