@@ -298,7 +298,8 @@ func (s *summarizer) listOtherReceivers(senderID string, receiver *pb.HopEvidenc
 // checkClaim claims departure at hop, which may be nil. The result is marks_unchecked if each epoch of hop whose silence could
 // prove anything about departure would have logged it, and otherwise the reason.
 func (s *summarizer) checkClaim(hop *pb.HopEvidence, departure *CompactDeparture) (check pb.MarkCheck) {
-	if hop != nil && hop.GetCurrentEpoch() == 0 {
+	// An unreachable hop gets none: beside a dead zone, each trace would keep and repeat them for several hints.
+	if hop.GetState() == pb.ArmState_arming && hop.GetCurrentEpoch() == 0 {
 		s.log.RequestInitialClaim(hop.GetSwitchId(), departure)
 	}
 	for _, epoch := range s.log.epochs {

@@ -173,7 +173,7 @@ func (l *Log) CountRecords() int { return l.recordCount + l.join.unjoinedCount }
 
 // freeSummaryState frees what only summaries read. A trace that waits for a dead switch is attached for minutes.
 func (l *Log) freeSummaryState() {
-	l.queries, l.deficitEnds, l.listingStarts, l.counters.deliveryReadings = nil, nil, nil, nil
+	l.queries, l.deficitEnds, l.listingStarts, l.counters.deliveryReadings, l.initialClaims = nil, nil, nil, nil, nil
 	for index := range l.counters.list {
 		l.counters.list[index].readings, l.counters.list[index].discards = nil, nil
 	}
