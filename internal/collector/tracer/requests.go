@@ -90,7 +90,10 @@ func (t *Tracer) send(s *session, message *pb.CollectorMessage) {
 // noteRequest starts the wait for a reply of s.
 func (t *Tracer) noteRequest(s *session) {
 	if s.unansweredSince == unset {
-		s.unansweredSince = t.now
+		// The collectors probe a switch with a long outage for all traces. Its session adopts that outage after timing.answerTimeout.
+		if s.unansweredSince = t.now; s.status == nil && t.path.getSharedOutage(s) >= timing.longOutage {
+			s.repeatTime = t.now + timing.answerTimeout
+		}
 	} else {
 		s.retryCount++
 	}

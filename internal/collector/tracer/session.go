@@ -58,7 +58,7 @@ type session struct {
 	backlogTime time.Duration
 	// allowance extends the timeouts of an unanswered request.
 	allowance time.Duration
-	// No request is repeated before repeatTime, because the earlier one is waiting for a busy switch, and is not lost.
+	// No request is repeated before repeatTime, because the earlier one is waiting for a busy switch, or went to a dead one.
 	repeatTime time.Duration
 	failure    string
 	// localFailureTime is since when connections have failed with a LocalError.
