@@ -38,7 +38,7 @@ tracer-fault id=restart switches=a %s
 }
 
 var restartsBeforeTheTrace = []string{
-	"kind=restart_agent start=98s keeps_records", "kind=stop_switch start=20s end=98s",
+	"kind=restart_agent start=98s keeps_records", "kind=stop_agent start=20s end=98s",
 	"kind=restart_agent start=98s keeps_records\ntracer-fault id=receiver switches=c kind=restart_agent start=99s keeps_records",
 }
 
@@ -85,5 +85,37 @@ func TestLongWaitAndNotAnEarlyRestartIsTheReasonForDoubtfulArrivals(t *testing.T
 	result, _ := runScript(t, script)
 	if cause := result.GetDirections()[0].GetCause(); cause.GetReason() != pb.InconclusiveReason_hop_stalled || cause.GetSwitchId() != "b" {
 		t.Errorf("cause = %v, expected hop_stalled at b", cause)
+	}
+}
+
+// Trace 2 uses the record memory, which shows the next agents that they have a predecessor.
+func TestSampleBeginsAfterTheDoubtThatABootCauses(t *testing.T) {
+	for _, switchIDs := range []string{"a", "b", "a,b"} {
+		for _, directions := range []string{"", " trace_replies"} {
+			script := "arming_delay.p50=1s arming_delay.p99=1s\nflow packets_per_second=20 reply\n stage switch_ids=a link=vxlan\n stage switch_ids=b link=vxlan\n stage switch_ids=c link=vxlan\n" +
+				"trace tag=1 submit_time=100s packet_cap=60 marks_per_second=10 window=1m deadline=5m hint_switch_ids=b,c" + directions + "\n" +
+				"flow id=2 packets_per_second=20\n stage switch_ids=a\n stage switch_ids=b\n stage switch_ids=c\ntrace tag=2 flow_id=2 submit_time=5s packet_cap=10\n" +
+				"network-fault id=first kind=delay switch_id=a on_link delay=200ms\nnetwork-fault id=second kind=delay switch_id=b on_link delay=200ms\n" +
+				"tracer-fault id=outage kind=stop_switch start=20s end=98s switches=" + switchIDs + "\n"
+			for expectedWord, fault := range map[string]string{"outcome=no_loss": "", "forward_site=c": "network-fault id=drop kind=drop switch_id=c probability=0.3\n"} {
+				if matchCount := countVerdicts(t, script+fault, expectedWord, 2); matchCount < 2 {
+					t.Errorf("boot of %s%s: %d of 2 verdicts have %s, expected all", switchIDs, directions, matchCount, expectedWord)
+				}
+			}
+		}
+	}
+}
+
+// The flow moves to a router whose rule is not live yet, and which forwards the packets of that time without their marks.
+func TestSampleSurvivesAMoveToARouterThatHasJustBooted(t *testing.T) {
+	const stages = " stage switch_ids=a link=vxlan\n stage switch_ids=%s link=vxlan\n stage switch_ids=r link=vxlan\n stage switch_ids=c\n"
+	script := "arming_delay.p50=1500ms arming_delay.p99=1500ms\nflow packets_per_second=12\n" + fmt.Sprintf(stages, "standby") + "reroute time=100.2s\n" + fmt.Sprintf(stages, "b") +
+		"trace tag=1 submit_time=97s packet_cap=60 marks_per_second=10 window=1m deadline=5m hint_switch_ids=standby,b,r,c\n" +
+		"tracer-fault id=outage switches=b kind=stop_switch start=99s end=100s\n"
+	if matchCount := countVerdicts(t, script, "outcome=no_loss", 5); matchCount < 5 {
+		t.Errorf("%d of 5 verdicts are no_loss, expected all", matchCount)
+	}
+	if matchCount := countVerdicts(t, script+"network-fault id=drop kind=drop switch_id=b start=100.2s end=100.3s\n", "outcome=no_loss", 5); matchCount > 0 {
+		t.Errorf("with a drop at the move, %d of 5 verdicts are no_loss, expected none", matchCount)
 	}
 }

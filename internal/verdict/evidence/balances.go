@@ -54,6 +54,7 @@ func (s *summarizer) addBalances() {
 	}
 	for _, deliveries := range s.deliveries {
 		s.numberRoutes(deliveries)
+		s.mergeBalancedRoutes(deliveries)
 		s.compareCounters(deliveries, pb.CountScope_path_scope)
 	}
 	s.addWildcardBalances()

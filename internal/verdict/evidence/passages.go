@@ -241,6 +241,34 @@ func (s *summarizer) numberRoutes(deliveries []passage) {
 	}
 }
 
+// mergeBalancedRoutes gives deliveries one route if the counts balance exactly at each anchor, so that they also cover the packets
+// between two routes. No packet of another route may have crossed the first or the last anchor.
+func (s *summarizer) mergeBalancedRoutes(deliveries []passage) {
+	if len(deliveries) == 0 || deliveries[len(deliveries)-1].routeNumber == deliveries[0].routeNumber {
+		return
+	}
+	runs := splitRuns(deliveries)
+	if len(runs) < 2 {
+		return
+	}
+	first, delay := runs[0].passages[0], int64(0)
+	for index := range runs {
+		run := &runs[index]
+		if run.passages[0].to.counterNumber != first.to.counterNumber || computeDeficit(first, run.passages[0]) != 0 || run.deficit != 0 || run.showsReordering() {
+			return
+		}
+		delay += s.measureLongestDelay(run)
+	}
+	for _, run := range []*anchoredRun{&runs[0], &runs[len(runs)-1]} {
+		if run.getLastAnchor().from.time-run.passages[0].from.time <= delay+maxOrderedDelay {
+			return
+		}
+	}
+	for index := range deliveries {
+		deliveries[index].routeNumber = 0
+	}
+}
+
 // isSameExit reports whether the leaves earlier and later went to one switch. isNextEpochSame is set if their packets were next seen
 // in one epoch. Only the leaves within a period of echoes name the standby that has their address.
 func isSameExit(earlier, later *pb.Event, isNextEpochSame bool) bool {
