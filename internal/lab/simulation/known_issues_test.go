@@ -55,13 +55,12 @@ func TestLosslessRerouteGivesNoLoss(t *testing.T) {
 			trigger:         "reroute time=16s\n stage switch_ids=a\n stage switch_ids=r2\n stage switch_ids=c\n",
 			expectedVerdict: noLoss, expectedCause: "reason=hop_not_armed",
 		},
-		"with per-trace arming, a reroute of several connections late in the sample is inconclusive": {
-			script: armPerTrace + "flow packets_per_second=12 source_port_count=6\n stage switch_ids=a\n stage switch_ids=r1,r2\n stage switch_ids=r3\n stage switch_ids=b\n" +
-				strings.Replace(forwardTraceLine, "=30 ", "=10 ", 1),
-			trigger:         "reroute time=36s\n stage switch_ids=a\n stage switch_ids=r4\n stage switch_ids=r5\n stage switch_ids=b\n",
-			expectedVerdict: noLoss, expectedCause: "reason=sample_incomplete",
-		},
 	})
+	lateReroute := armPerTrace + "flow packets_per_second=12 source_port_count=6\n stage switch_ids=a\n stage switch_ids=r1,r2\n stage switch_ids=r3\n stage switch_ids=b\n" +
+		strings.Replace(forwardTraceLine, "=30 ", "=10 ", 1) + "reroute time=36s\n stage switch_ids=a\n stage switch_ids=r4\n stage switch_ids=r5\n stage switch_ids=b\n"
+	if failures := runScriptText(t, lateReroute+expectationSeparator+"\n"+noLoss).Failures; len(failures) > 0 {
+		t.Errorf("failures with a late reroute of several connections = %v, expected none", failures)
+	}
 }
 
 // runRareIssue runs script with firstSeed, and then with others until one fails, because any change of timing moves a rare
