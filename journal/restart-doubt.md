@@ -27,7 +27,21 @@ The doubt lasted 5 s for each link behind the restart, so up to 35 s. `zone-loss
 
 The earlier visits had a side effect, which a scripted test found: a hop's first record could precede the trace, and a restart just before the submission then passed for one during it. The first hop now dates the trace if it can.
 
-RESULTS
+## Results
+
+A shortened `zone-loss --scale 0.1` on 3 busy cores, with 50 traces a second from 10 s before the return until 20 s after it, and about 1,600 live traces. One run each, with one seed, and each row adds to those above.
+The runs overlapped, and the second had stalls, which gave 19 further misses.
+
+| | misses with that doubt | all misses | verdicts that mention the doubt |
+|---|---|---|---|
+| Before | 177 | 183 | 379 |
+| The sender's earlier visits | 24 | 56 | 74 |
+| The wait after a boot, and joined counts | 9 | 20 | 29 |
+
+The 9 began to mark within 8 s of the return without waiting, probably because the booted hint had not answered yet. The joined counts were measured only in the simulator: 5 of 5 seeds of a move to a booting router are `no_loss`, from 0,
+and so is a late reroute with per-trace arming, which was a known issue. In 1,500 schedules of `equal_packets` with compact links, the first change raised the conclusive share from 65.11% to 65.36%, and no further schedule failed.
+
+Wrong guess: a first scenario lost the zone before any trace had run. Its agents then had unused record memory and no predecessor, so neither build had any doubt.
 
 ## What remains
 
@@ -35,3 +49,4 @@ RESULTS
   With automation running at the loss, that was 61 of 458 traces. In `zone-loss` only engineers run then, and it is 1 to 2% of theirs, so they miss 99% for that alone.
 - A lossy link whose standby boots during the sample or its margin is `mark_unverified`. The standby's counters start too late.
 - A sample whose last third meets the return, or whose last hop changes with it, is `hop_restarted`.
+- About 0.3% of the traces lose a single mark on a link with 2% loss, and it is `mark_unverified`. Of 9 that were read, most lost one of the first 9 marks, probably before the ring of the receiver or of its standby had started, and one lost the last.
