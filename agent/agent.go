@@ -294,12 +294,17 @@ func (a *Agent) lockForHook() {
 // yield is called after each step of a loop whose length grows with the number of traces. It may release the mutex.
 func (a *Agent) yield() {
 	if a.stepCount++; a.stepCount%yieldInterval == 0 {
-		// A sync.Mutex lets its last holder take it again for 1 ms before it serves a waiter.
-		if a.unlock(); a.waitingHookCount.Load() > 0 {
-			runtime.Gosched()
-		}
-		a.lock()
+		a.releaseToHooks()
 	}
+}
+
+// releaseToHooks releases the mutex and takes it again, after any hook that waits.
+func (a *Agent) releaseToHooks() {
+	// A sync.Mutex lets its last holder take it again for 1 ms before it serves a waiter.
+	if a.unlock(); a.waitingHookCount.Load() > 0 {
+		runtime.Gosched()
+	}
+	a.lock()
 }
 
 // unlock releases the mutex and then makes the calls that the critical section deferred.

@@ -12,22 +12,7 @@ import (
 // A packet with the compact mark does not name its trace. The agent holds the records of its visit, and copies them into
 // the traces that claim its flow or name its key, before or afterwards. The collector finds the packet ID by the fingerprint.
 
-// maxSentKeyCount bounds the keys of one generation. Beyond it, packets leave without the compact mark.
-const maxSentKeyCount = 1 << 21
-
 var ownerSeed = maphash.MakeSeed()
-
-// sentKeys has the keys of the packets that left with the compact mark. Each generation covers mark.CompactKeyLifetime.
-type sentKeys struct {
-	current, previous map[uint64]sentKey
-}
-
-type sentKey struct {
-	// owner is the packet's tag, or the sender and the key with which it arrived. That sender gave the key to only one trace.
-	// The owner of a fragment is its visit.
-	owner uint64
-	time  time.Duration
-}
 
 // computeCompactKey returns what identifies a packet with the compact mark on a link.
 func computeCompactKey(packet *Packet, fingerprint uint32) uint64 {
@@ -69,33 +54,6 @@ func (a *Agent) ReserveCompactMark(visit Visit, _ string, packet *Packet) bool {
 // computeOwner returns sentKey.owner for a packet with fingerprint that has arrived like r.
 func (r *heldRecord) computeOwner(fingerprint uint32) uint64 {
 	return mixBits(computeCompactKey(&r.packet, fingerprint), maphash.String(ownerSeed, r.event.peer))
-}
-
-func (a *Agent) reserveKey(key, owner uint64) bool {
-	keys, now := &a.sentKeys, a.now()
-	earlier, found := keys.current[key]
-	if !found {
-		earlier, found = keys.previous[key]
-	}
-	isTaken := found && now <= earlier.time+mark.CompactKeyLifetime
-	if (isTaken && earlier.owner != owner) || len(keys.current) == maxSentKeyCount {
-		return false
-	}
-	if keys.current == nil && keys.previous == nil {
-		a.schedule(mark.CompactKeyLifetime, a.rotateSentKeys)
-	}
-	if keys.current == nil {
-		keys.current = map[uint64]sentKey{}
-	}
-	keys.current[key] = sentKey{owner, now}
-	return true
-}
-
-func (a *Agent) rotateSentKeys() {
-	a.sentKeys = sentKeys{previous: a.sentKeys.current}
-	if a.sentKeys.previous != nil {
-		a.schedule(mark.CompactKeyLifetime, a.rotateSentKeys)
-	}
 }
 
 // arriveCompact counts packet for its flow and holds its arrival. The result is unmarked if the agent cannot hold it. packet

@@ -171,6 +171,25 @@ func TestHeldVisitsReleaseTheirFlowCounters(t *testing.T) {
 	})
 }
 
+func TestManyKeysStayReservedForExactlyTheirLifetime(t *testing.T) {
+	const keysPerSecond, lifetimeSeconds = 500, uint32(mark.CompactKeyLifetime / time.Second)
+	synctest.Test(t, func(t *testing.T) {
+		f := newCompactFixture(t)
+		owner, other := f.receiveMarked(1), f.ArriveFromTunnel("peer", pb.Link_geneve, mark.Mark{Tag: testTag + 1, HopIndex: 1}.Append(nil), &testPacket)
+		for second := range 3 * lifetimeSeconds {
+			for index := range uint32(keysPerSecond) {
+				reserve := func(visit agent.Visit, age uint32) bool {
+					return f.ReserveCompactMark(visit, "next", makeFingerprinted(1+(second-age)*keysPerSecond+index))
+				}
+				if !reserve(owner, 0) || reserve(other, min(second, lifetimeSeconds)) || second > lifetimeSeconds && !reserve(other, lifetimeSeconds+1) {
+					t.Fatalf("key %d in second %d: expected a new key to be free, one of %d s to be taken, and an older one to be free", index, second, lifetimeSeconds)
+				}
+			}
+			f.advance(time.Second)
+		}
+	})
+}
+
 func TestOnlyOneTraceGetsTheCompactMarkForAKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newCompactFixture(t)
