@@ -107,9 +107,9 @@ func (a *Agent) samplePacket(port PortID, packet *Packet) Visit {
 	var slot *flowSlot[flowCounter]
 	var key flowKey
 	if !a.flowCounters.isEmpty() {
+		a.samplerTable.prefetchSlots(uint32(port), &packet.Flow)
 		slot, key = a.findFlowSlot(&counted.point, packet)
 	}
-	// The sampler's slot is loaded before the counter is written, so that the two cache misses can overlap.
 	var matches groupMatches
 	a.matchGroups(&matches, port, packet)
 	if counted.add(slot, key, packet.getSegmentCount()); !matches.needsOffer {

@@ -1,5 +1,7 @@
 package agent
 
+import "github.com/curiocloud/hoptrace/flow"
+
 // With thousands of traces, the state of each has left the cache when its next packet comes. A hook that meets those cache lines
 // one after another waits for each. These functions read a byte of all of them first, so that the misses overlap. Go has no
 // prefetch instruction, so they return a sum that the caller must store. See journal/compact-visit-cost.md.
@@ -35,4 +37,17 @@ func (t *trace) prefetchLog() (sum int) {
 func (s *visitSeries) prefetchVisit() int {
 	arrive, outcome := &s.records[0], &s.records[1]
 	return int(s.getVisit(s.count).id) + int(s.claim.hopIndex) + int(arrive.packet.Flow.Network+outcome.packet.Flow.Network) + len(outcome.event.peer)
+}
+
+// prefetchSlots starts to load the slots that findSlots will read. The compiler keeps an atomic load.
+func (t *selectorTable[Qualifier, Value]) prefetchSlots(scope uint32, tuple *flow.Tuple) {
+	input, shapes := makeKeyInput(scope, tuple), t.getShapes()
+	for index := range shapes {
+		key := shapes[index].computeKey(input)
+		for level := t.newestLevel.Load(); level != nil; level = level.next.Load() {
+			if level.mayContain(key, key.getFilterBits()) {
+				level.slots[level.getFirstIndex(key)].key.Load()
+			}
+		}
+	}
 }
