@@ -43,6 +43,8 @@ type testAgent struct {
 	// With a statusDelay it answers only subscriptions, with statuses, which wait for that long.
 	statusDelay time.Duration
 	statuses    []*pb.HopStatus
+	// latestRequest is the latest subscription that it has answered so.
+	latestRequest *pb.Subscribe
 	// With sendsHeartbeats it sends one heartbeatInterval after sendTime, unless it stalls.
 	sendsHeartbeats             bool
 	heartbeatInterval, sendTime time.Duration
@@ -75,7 +77,7 @@ func (a *testAgent) Send(message *pb.CollectorMessage) error {
 	}
 	if a.statusDelay > 0 {
 		for _, request := range message.GetSubscribes() {
-			a.messageCount++
+			a.messageCount, a.latestRequest = a.messageCount+1, request
 			a.statuses = append(a.statuses, &pb.HopStatus{
 				ProtocolVersion: agent.ProtocolVersion,
 				Tag:             request.GetTag(), DriverId: request.GetDriverId(), RequestTime: request.GetRequestTime(), Epoch: 1, State: pb.ArmState_arming,
