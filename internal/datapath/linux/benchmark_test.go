@@ -2,13 +2,16 @@ package linux_test
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"maps"
 	"net"
 	"net/netip"
 	"os"
+	"regexp"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -21,11 +24,14 @@ import (
 	"github.com/curiocloud/hoptrace/flow"
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
 	"github.com/curiocloud/hoptrace/internal/lab/realnet/linuxhost"
+	"github.com/curiocloud/hoptrace/internal/lab/realnet/netns"
 	"github.com/curiocloud/hoptrace/mark"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
 const iperfPort = 5201
+
+var modePattern = flag.String("modes", "", "regular expression that selects the modes of BenchmarkPath, besides off and foreign")
 
 // The modes of BenchmarkPath. With unarmedMode the agents have --arm-ahead=false, and with otherFlowMode they
 // trace another flow between the same guests. countingMode is tracingMode with one mark for each flow, so that only counters and
@@ -45,24 +51,25 @@ const (
 type cost map[string]float64
 
 // BenchmarkPath measures two hosts in each mode. An iteration is one round of all modes; use -benchtime=15x. Each figure
-// is the median of the rounds, and the percentages those of the changes from offMode and from foreignMode in the same round.
+// is the median of the rounds, and each percentage that of the changes from offMode in the same round.
 //
 // The hosts share a kernel, so each agent's tracepoints also run for the guest, the router and the other host. The first
-// percentage includes that cost, which separate machines do not have. The second excludes it, together with the kernel's
-// dispatch of each host's own tracepoints. The cost on separate machines lies between them.
+// percentage includes that cost, which separate machines do not have. The second leaves it out: foreignMode gives the cost of
+// all runs of the tracepoints, and the interfaces' counts give the share of those for another namespace's packets.
 func BenchmarkPath(b *testing.B) {
 	requireLinuxHost(b, "iperf3", "ping")
 	b.Run("Geneve", func(b *testing.B) {
-		measureModes(b, startPair(b), emptyMode, idleMode, unarmedMode, otherFlowMode, countingMode, tracingMode)
+		measureModes(b, startPair(b), nil, emptyMode, idleMode, unarmedMode, otherFlowMode, countingMode, tracingMode)
 	})
 	// Here each mark is compact. The programs see whole buffers, as they do on NICs with segmentation and receive offload.
 	b.Run("VXLAN", func(b *testing.B) {
 		o := buildOverlay(b, overlayConfig{})
 		requireSuccess(b, o.router.RunIP("link set uplink1 gso_max_segs 65535"))
-		measureModes(b, o.getEnds(), idleMode, countingMode, tracingMode)
+		measureModes(b, o.getEnds(), o.router, idleMode, countingMode, tracingMode)
 	})
 	b.Run("VXLANWithoutReceiveOffload", func(b *testing.B) {
-		measureModes(b, buildOverlay(b, overlayConfig{}).getEnds(), idleMode, countingMode, tracingMode)
+		o := buildOverlay(b, overlayConfig{})
+		measureModes(b, o.getEnds(), o.router, idleMode, countingMode, tracingMode)
 	})
 }
 
@@ -78,17 +85,38 @@ func newSender(b *testing.B, client, server net.Conn, size int) func() {
 	}
 }
 
-func measureModes(b *testing.B, hosts [2]*pairedHost, modes ...string) {
+// countTransmissions returns the buffers that the interfaces of namespaces have sent. A namespace may be nil.
+func countTransmissions(b *testing.B, namespaces ...*netns.Namespace) (count float64) {
+	for _, namespace := range slices.DeleteFunc(namespaces, func(namespace *netns.Namespace) bool { return namespace == nil }) {
+		requireSuccess(b, namespace.Do(func() error {
+			links, err := netlink.LinkList()
+			for _, listed := range links {
+				count += float64(listed.Attrs().Statistics.TxPackets)
+			}
+			return err
+		}))
+	}
+	return count
+}
+
+// measureModes takes a nil router for hosts that are connected directly.
+func measureModes(b *testing.B, hosts [2]*pairedHost, router *netns.Namespace, modes ...string) {
 	_, err := hosts[1].guest.StartLogged(os.DevNull, nil, "iperf3", "--server", "--port", fmt.Sprint(iperfPort))
 	requireSuccess(b, err)
 	client, server, tuple := connectGuests(b, hosts, flow.TCP)
 	sendBuffer := newSender(b, client, server, 32<<10)
-	// The sender awaits each datagram. The guests' own counts would include the buffers of TCP, which the agents split.
+	// The sender awaits each datagram. The guests' own counts would include the buffers of TCP.
 	tuple.Protocol = flow.UDP
 	client, server = dialAddresses(b, hosts, flow.UDP, netip.AddrPortFrom(tuple.Source, tuple.SourcePort), netip.AddrPortFrom(tuple.Destination, tuple.DestinationPort))
 	sendPacket, costs := newSender(b, client, server, 64), map[string][]cost{}
 	foreignHosts := startPair(b)
+	modes = slices.DeleteFunc(modes, func(mode string) bool { return !regexp.MustCompile(*modePattern).MatchString(mode) })
 	modes = append([]string{offMode, foreignMode}, modes...)
+	foreignShares := map[string]float64{}
+	countRuns := func() (own, all float64) {
+		own = countTransmissions(b, hosts[0].Namespace, hosts[1].Namespace)
+		return own, float64(len(hosts)) * (own + countTransmissions(b, hosts[0].guest, hosts[1].guest, router))
+	}
 	for b.Loop() {
 		for _, mode := range modes {
 			agentHosts := hosts
@@ -96,7 +124,18 @@ func measureModes(b *testing.B, hosts [2]*pairedHost, modes ...string) {
 				agentHosts = foreignHosts
 			}
 			stop := startMode(b, agentHosts, mode, tuple)
-			costs[mode] = append(costs[mode], measureCost(b, hosts[0], sendPacket, sendBuffer))
+			measured := cost{}
+			for _, measure := range []func() cost{
+				func() cost { return measurePackets(sendPacket) }, func() cost { return measureBuffers(sendBuffer) }, func() cost { return measureThroughput(b, hosts[0]) },
+			} {
+				startOwn, startAll := countRuns()
+				part := measure()
+				own, all := countRuns()
+				for unit, value := range part {
+					measured[unit], foreignShares[unit] = value, 1-(own-startOwn)/(all-startAll)
+				}
+			}
+			costs[mode] = append(costs[mode], measured)
 			stop()
 		}
 	}
@@ -108,18 +147,32 @@ func measureModes(b *testing.B, hosts [2]*pairedHost, modes ...string) {
 				values = append(values, measured[unit])
 			}
 			slices.Sort(values)
+			foreignShare := foreignShares[unit]
+			if mode == offMode || mode == unarmedMode {
+				foreignShare = 0
+			}
 			line += fmt.Sprintf("; %.2f (%.2f to %.2f) %s, %+.1f%%, %+.1f%%", values[len(values)/2], values[0], values[len(values)-1], unit,
-				computeMedianChange(costs[offMode], costs[mode], unit), computeMedianChange(costs[foreignMode], costs[mode], unit))
+				computeMedianChange(costs, mode, unit, 0), computeMedianChange(costs, mode, unit, foreignShare))
 		}
 		b.Log(line)
 	}
 }
 
-// computeMedianChange returns the median, over the rounds, of the percentage by which unit of costs exceeds that of baselines.
-func computeMedianChange(baselines, costs []cost, unit string) float64 {
+// computeMedianChange returns the median, over the rounds, of the percentage by which unit in mode exceeds that in offMode. It first
+// subtracts foreignShare of the time that foreignMode adds.
+func computeMedianChange(costs map[string][]cost, mode, unit string, foreignShare float64) float64 {
+	// This converts a rate to a time, and back.
+	convert := func(value float64) float64 {
+		if strings.HasSuffix(unit, "/s") {
+			return 1 / value
+		}
+		return value
+	}
 	var changes []float64
-	for round, measured := range costs {
-		changes = append(changes, 100*(measured[unit]/baselines[round][unit]-1))
+	for round, measured := range costs[mode] {
+		baseline := costs[offMode][round][unit]
+		foreignTime := foreignShare * (convert(costs[foreignMode][round][unit]) - convert(baseline))
+		changes = append(changes, 100*(convert(convert(measured[unit])-foreignTime)/baseline-1))
 	}
 	slices.Sort(changes)
 	return changes[len(changes)/2]
@@ -238,10 +291,19 @@ func measureDelays(count int, send func()) (delays []time.Duration, elapsed time
 	return delays, elapsed
 }
 
-func measureCost(b *testing.B, sender *pairedHost, sendPacket, sendBuffer func()) cost {
-	const packetCount, bufferCount = 50000, 10000
+func measurePackets(sendPacket func()) cost {
+	const packetCount = 50000
 	delays, elapsed := measureDelays(packetCount, sendPacket)
-	bufferDelays, _ := measureDelays(bufferCount, sendBuffer)
+	return cost{"kpackets/s": packetCount / elapsed.Seconds() / 1e3, "p50-µs": float64(delays[packetCount/2]) / 1e3, "p99-µs": float64(delays[packetCount*99/100]) / 1e3}
+}
+
+func measureBuffers(sendBuffer func()) cost {
+	const bufferCount = 10000
+	delays, _ := measureDelays(bufferCount, sendBuffer)
+	return cost{"buffer-p50-µs": float64(delays[bufferCount/2]) / 1e3, "buffer-p99-µs": float64(delays[bufferCount*99/100]) / 1e3}
+}
+
+func measureThroughput(b *testing.B, sender *pairedHost) cost {
 	output, err := sender.guest.Run(nil, "iperf3", "--client", guestAddresses[1].String(), "--port", fmt.Sprint(iperfPort), "--time", "1", "--json", "--affinity", formatAffinity(b))
 	var report struct {
 		End struct {
@@ -251,11 +313,7 @@ func measureCost(b *testing.B, sender *pairedHost, sendPacket, sendBuffer func()
 		}
 	}
 	requireSuccess(b, err, json.Unmarshal([]byte(output), &report))
-	return cost{
-		"Gbit/s": report.End.Received.BitsPerSecond / 1e9, "kpackets/s": packetCount / elapsed.Seconds() / 1e3,
-		"p50-µs": float64(delays[packetCount/2]) / 1e3, "p99-µs": float64(delays[packetCount*99/100]) / 1e3,
-		"buffer-p50-µs": float64(bufferDelays[bufferCount/2]) / 1e3, "buffer-p99-µs": float64(bufferDelays[bufferCount*99/100]) / 1e3,
-	}
+	return cost{"Gbit/s": report.End.Received.BitsPerSecond / 1e9}
 }
 
 // formatAffinity returns the first two CPUs of this process, for the client and the server of iperf3.
