@@ -241,11 +241,13 @@ type globals struct {
 	// These change with each marked packet, so they have a cache line of their own.
 	VisitCount, LastCounterID                 uint64
 	CompactVisitCount, UnfollowedCompactCount uint64
-	UsesPriority                              uint64
-	_                                         [3]uint64
-	RingHeads                                 [ringCount]ringHead
-	ChecksumTable                             [256]uint32
-	PrefixMasks                               [maxShapeCount]Tuple
+	_                                         [4]uint64
+	// Zero is always 0. ForeignAddressCount is the number of calls of AddForeignAddress.
+	UsesPriority, Zero, ForeignAddressCount uint64
+	_                                       [5]uint64
+	RingHeads                               [ringCount]ringHead
+	ChecksumTable                           [256]uint32
+	PrefixMasks                             [maxShapeCount]Tuple
 	// ScopeUseCounts has the samplers and counters of each interface index or network, modulo its length, and
 	// FlowUseCounts has them by the hash of their flow. See prefilter.go.
 	ScopeUseCounts [1 << 14]uint32
@@ -254,6 +256,9 @@ type globals struct {
 	TunnelPorts [1 << 16]TunnelPort
 	// ArrivalLifetimes has the outer TTL of the latest unmarked tunnel packet, or 0, by a hash of its outer source address and port.
 	ArrivalLifetimes [1 << 16]uint8
+	// PeerStamps spares most tunnel packets the table of peers. It has the sum of the high bits of an address's hash and the period
+	// of the latest lookup, by the low bits.
+	PeerStamps [1 << 16]uint32
 }
 
 // flowCounter counts the packets at a Point, from its first marked one on.
@@ -357,11 +362,11 @@ type markedDatagram struct {
 	ExpiryTime uint64
 }
 
-// transmission is the packet that a CPU is handing to a driver.
-type transmission struct {
-	// Buffer is the address of its sk_buff, or 0.
-	Buffer uint64
-	Event  Event
+// transmissions are the packets that a CPU is handing to a driver, by key.
+type transmissions struct {
+	// Buffers has the address of each sk_buff, or 0. Every transmission of the host reads all, so they share a cache line.
+	Buffers [transmissionCount]uint64
+	Events  [transmissionCount]Event
 }
 
 // The keys of a CPU's transmissions. A driver may send on another interface, so one of each kind can be in progress.

@@ -32,10 +32,10 @@ func (a assembler) getGlobals() bpf.Memory { return bpf.Global[globals](a.tables
 
 func (a assembler) getGlobal(name string) bpf.Memory { return a.getGlobals().Field(name) }
 
-// hideFromVerifier copies variable onto itself, so that the verifier forgets its known bytes. That of Linux 6.1 follows the rest
-// of a program once for each combination of them, and the parser leaves hundreds.
+// hideFromVerifier makes the verifier forget the known bytes of variable, which must be initialized. That of Linux 6.1 follows the rest
+// of a program once for each combination of them, and the parser leaves hundreds. It copies 0 bytes, which the verifier takes for up to all.
 func (a assembler) hideFromVerifier(variable bpf.Memory) {
-	a.Run(asm.FnProbeReadKernel, variable.Address(), bpf.Constant(variable.Size()), variable.Address())
+	a.Run(asm.FnProbeReadKernel, variable.Address(), a.getGlobal("Zero").Mask(1).Times(uint32(variable.Size())), variable.Address())
 }
 
 // computeChecksum returns the CRC-32C of the first 12 bytes of encoded.

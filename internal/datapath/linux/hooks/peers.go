@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -177,6 +178,12 @@ func (a assembler) reportTunnelUse() {
 			}
 		})
 		a.JumpIf(end, ordinaryLifetime.Is(0))
+		// A period of 64 jiffies lasts at most 0.64 s.
+		const periodShift = 6
+		hash := a.Save(mixBytes(bpf.Constant(0), address))
+		stamp, storedStamp := a.Call(asm.FnJiffies64).ShiftRight(periodShift).Add(hash.ShiftRight(32)).Mask(math.MaxUint32), a.getGlobal("PeerStamps").Element(hash)
+		a.JumpIf(end, storedStamp.Equals(stamp))
+		a.Set(storedStamp, stamp)
 		dueTime, now := bpf.Lookup[peer](a.Builder, a.tables.peers, address, end).Field("UseEventTime"), a.Call(asm.FnKtimeGetCoarseNs)
 		a.JumpIf(end, now.IsBelow(dueTime))
 		a.Set(dueTime, now.Add(bpf.Constant(useEventInterval)))

@@ -104,7 +104,7 @@ func (h *Hooks) createTables(config Config) (err error) {
 		linkRates:          create(describeTable[uint32, linkRate]("link_rates", ebpf.PerCPUArray, linkRateCount, 0)),
 		matches:            create(describeTable[uint32, matchList]("matches", ebpf.PerCPUArray, 1, 0)),
 		options:            create(describeTable[uint32, optionBuffer]("options", ebpf.PerCPUArray, 1, 0)),
-		transmissions:      create(describeTable[uint32, transmission]("transmit", ebpf.PerCPUArray, transmissionCount, 0)),
+		transmissions:      create(describeTable[uint32, transmissions]("transmit", ebpf.PerCPUArray, 1, 0)),
 	}
 	if err != nil {
 		return err

@@ -47,12 +47,12 @@ func (a assembler) readPointer(offset int) bpf.Memory {
 	return readKernel[uint64](a, getArgument(0), offset)
 }
 
-// readLeavingPacket returns the event of the tracepoint's packet, which is on its way out of device. It jumps to untraced
+// readLeavingPacket returns the event of the tracepoint's packet, which is on its way out of device, and the Role of that. It jumps to untraced
 // unless device is a port or the underlay, and for most packets that are neither marked nor counted.
-func (a assembler) readLeavingPacket(device bpf.Memory, untraced bpf.Label) bpf.Memory {
+func (a assembler) readLeavingPacket(device bpf.Memory, untraced bpf.Label) (event, role bpf.Memory) {
 	a.JumpIf(untraced, bpf.Not(a.isInNamespace(device)))
 	interfaceIndex, length := bpf.At[uint32](device, a.kernel.deviceIndex), getBufferField[uint32](a.kernel.length)
-	role := bpf.LookupNumber[uint32](a.Builder, a.tables.interfaces, interfaceIndex, untraced)
+	role = bpf.LookupNumber[uint32](a.Builder, a.tables.interfaces, interfaceIndex, untraced)
 	isUnderlay := role.Is(int32(Underlay))
 	a.JumpIf(untraced, bpf.All(bpf.Not(isUnderlay), role.IsNot(int32(Port)), role.IsNot(int32(StackedPort))))
 	data, linearSize := a.readPointer(a.kernel.data).Value, length.Subtract(getBufferField[uint32](a.kernel.pagedLength))
@@ -74,7 +74,7 @@ func (a assembler) readLeavingPacket(device bpf.Memory, untraced bpf.Label) bpf.
 	a.If(isUnderlay, func() { a.setFingerprint(p, event) })
 	a.Set(event.Field("IsLeaving"), bpf.Constant(1))
 	a.Set(event.Field("InterfaceIndex"), interfaceIndex)
-	return event
+	return event, role
 }
 
 // buildTransmitStart runs at net_dev_start_xmit, after the qdisc. It describes the packet for buildTransmitEnd, which
@@ -85,9 +85,8 @@ func (a assembler) buildTransmitStart() {
 		a.JumpIf(done, bpf.All(bpf.Not(a.isFollowed(socketMark)), bpf.Not(a.isCounting())))
 		device := getArgument(1)
 		a.Block(func(elsewhere bpf.Label) {
-			event := a.readLeavingPacket(device, elsewhere)
-			a.Block(func(plain bpf.Label) {
-				a.JumpIf(plain, bpf.LookupNumber[uint32](a.Builder, a.tables.interfaces, event.Field("InterfaceIndex"), plain).IsNot(int32(StackedPort)))
+			event, role := a.readLeavingPacket(device, elsewhere)
+			a.If(role.Is(int32(StackedPort)), func() {
 				a.countDelivery(event)
 				a.startTransmission(stackedTransmission, event)
 				a.Jump(done)
@@ -116,21 +115,42 @@ func (a assembler) buildTransmitStart() {
 	a.Return(0)
 }
 
+func (a assembler) findTransmissions(missing bpf.Label) bpf.Memory {
+	return bpf.LookupNumber[transmissions](a.Builder, a.tables.transmissions, bpf.Constant(0), missing)
+}
+
+// getTransmission returns the elements of all, a transmissions, for key.
+func getTransmission(all bpf.Memory, key int) (buffer, event bpf.Memory) {
+	return bpf.As[uint64](all.Field("Buffers"), key*all.Field("Buffers").Size()/transmissionCount), bpf.As[Event](all.Field("Events"), key*all.Field("Events").Size()/transmissionCount)
+}
+
 // startTransmission makes the tracepoint's packet, which event describes, this CPU's transmission with key.
 func (a assembler) startTransmission(key int, event bpf.Memory) {
 	a.Block(func(end bpf.Label) {
-		pending := bpf.LookupNumber[transmission](a.Builder, a.tables.transmissions, bpf.Constant(key), end)
-		a.Copy(pending.Field("Event"), event)
-		a.Set(pending.Field("Buffer"), getArgument(0))
+		buffer, pending := getTransmission(a.findTransmissions(end), key)
+		a.Copy(pending, event)
+		a.Set(buffer, getArgument(0))
+	})
+}
+
+// requireTransmission jumps to none unless the tracepoint's packet is one of this CPU's transmissions.
+func (a assembler) requireTransmission(none bpf.Label) {
+	a.Block(func(found bpf.Label) {
+		all := a.findTransmissions(none)
+		for key := range transmissionCount {
+			buffer, _ := getTransmission(all, key)
+			a.JumpIf(found, buffer.Equals(getArgument(0)))
+		}
+		a.Jump(none)
 	})
 }
 
 // takeTransmission returns the event of this CPU's transmission with key if that is the tracepoint's packet, and ends it.
 func (a assembler) takeTransmission(key int, missing bpf.Label) bpf.Memory {
-	pending := bpf.LookupNumber[transmission](a.Builder, a.tables.transmissions, bpf.Constant(key), missing)
-	a.JumpIf(missing, pending.Field("Buffer").DiffersFrom(getArgument(0)))
-	a.Clear(pending.Field("Buffer"))
-	return pending.Field("Event")
+	buffer, event := getTransmission(a.findTransmissions(missing), key)
+	a.JumpIf(missing, buffer.DiffersFrom(getArgument(0)))
+	a.Clear(buffer)
+	return event
 }
 
 // endTransmission is takeTransmission without a result.
@@ -140,8 +160,9 @@ func (a assembler) endTransmission(key int) {
 
 // buildTransmitEnd runs at net_dev_xmit. It counts and reports a packet that the driver has accepted.
 func (a assembler) buildTransmitEnd() {
-	a.endTransmission(stackedTransmission)
 	a.Block(func(done bpf.Label) {
+		a.requireTransmission(done)
+		a.endTransmission(stackedTransmission)
 		isRefused := getArgument(1).Mask(math.MaxUint32).IsNot(0)
 		a.Block(func(plain bpf.Label) {
 			event := a.takeTransmission(otherTransmission, plain)
@@ -175,6 +196,14 @@ func (a assembler) buildTransmitEnd() {
 
 // buildDrop runs at kfree_skb.
 func (a assembler) buildDrop() {
+	a.Block(func(concerned bpf.Label) {
+		a.JumpIf(concerned, a.isFollowed(a.getTracedSocketMark()), a.getGlobal("FlowCounterCount").IsNot(0))
+		a.Block(func(unconcerned bpf.Label) {
+			a.requireTransmission(unconcerned)
+			a.Jump(concerned)
+		})
+		a.Return(0)
+	})
 	a.Block(func(done bpf.Label) {
 		a.Set(a.findFlowCounter(a.takeTransmission(stackedTransmission, done), done).Field("HasStackedDrop"), bpf.Constant(1))
 	})
@@ -234,7 +263,8 @@ func (a assembler) countEgressDrop(reason bpf.Memory) {
 			a.Jump(done)
 		})
 		a.JumpIf(done, a.getGlobal("FlowCounterCount").Is(0), bpf.Not(a.hasDropReason(reason, isEgressReason)))
-		a.countQueueDrop(a.readLeavingPacket(getBufferField[uint64](a.kernel.device), done), isQueueFull)
+		event, _ := a.readLeavingPacket(getBufferField[uint64](a.kernel.device), done)
+		a.countQueueDrop(event, isQueueFull)
 	})
 }
 
@@ -304,7 +334,8 @@ func (a assembler) reportMarkedDrop(reason bpf.Memory) {
 		a.describeBuffer(event, found, getArgument(0), done)
 		a.requireLostPacket(event, reason, done)
 		a.Block(func(notInDriver bpf.Label) {
-			a.JumpIf(notInDriver, bpf.LookupNumber[transmission](a.Builder, a.tables.transmissions, bpf.Constant(plainTransmission), notInDriver).Field("Buffer").DiffersFrom(getArgument(0)))
+			buffer, _ := getTransmission(a.findTransmissions(notInDriver), plainTransmission)
+			a.JumpIf(notInDriver, buffer.DiffersFrom(getArgument(0)))
 			a.Set(event.Field("IsInDriver"), bpf.Constant(1))
 		})
 		a.Set(event.Field("InterfaceIndex"), bpf.At[uint32](device, a.kernel.deviceIndex))

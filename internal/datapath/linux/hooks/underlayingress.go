@@ -1,6 +1,8 @@
 package hooks
 
 import (
+	"sync/atomic"
+
 	"github.com/cilium/ebpf/asm"
 
 	"github.com/curiocloud/hoptrace/internal/datapath/linux/bpf"
@@ -34,7 +36,7 @@ func (a assembler) buildUnderlayIngress() {
 			})
 			a.reportEvent(event, Arrived)
 		})
-		a.Block(func(bpf.Label) {
+		a.If(a.getGlobal("ForeignAddressCount").IsNot(0), func() {
 			a.JumpIf(done, a.Call(asm.FnMapLookupElem, bpf.Map(a.tables.foreignAddresses), event.Field("OuterDestination").Address()).IsNot(0))
 		})
 		isMarked := a.detectCompactMark(event, func() { a.restoreOuterLifetime(p, event, headerOffset, true) })
@@ -121,5 +123,6 @@ func (a assembler) requireFilteredInterface(other bpf.Label) {
 
 // AddForeignAddress stops counting the unmarked tunnel packets to address, which is not the host's.
 func (h *Hooks) AddForeignAddress(address Address) error {
+	atomic.AddUint64(&h.tables.shared.ForeignAddressCount, 1)
 	return h.tables.foreignAddresses.Put(address, uint32(1))
 }
