@@ -177,3 +177,21 @@ and an ended epoch gets no watermark. The reference does not model that overflow
 A third of the misses are real loss at a hop in the middle that stops forwarding before the reference begins to mark. `no_loss` would be wrong, and no hop can be named, so only a later start would avoid them.
 
 Open, from runs of the independent check: replies can take the forward direction's IDs while it searches for the path (1 forward mark beside 14 replies), and 40 connections behind a NAT still leave a third of a small cap unused.
+
+## After the bug fixes of 0.4.1
+
+| seed, two runs at a time on 3 cores | `restarts`, % | `reboots`, % |
+|---|---|---|
+| 11 | 97.92 | 98.09 |
+| 12 | 99.05 | 98.33 |
+| 13 | 99.24 | 99.25 |
+
+Every gate was zero. Before the shared queue of fingerprints, seed 11 gave 97.88 and 97.17. The 43 misses:
+
+| misses | cause | why it stays |
+|---|---|---|
+| 14 | `mark_unverified`. In seed 11, with 13 of them, a stall and a pause stop the busiest router for 6 s, and its socket overflows | Most of these traces began in that time, so its ring probably started after the backlog. Others ended in it, and later packets mask the deficit of unmarked ones |
+| 11 | A first or last hop stopped forwarding after the submission | The flow lost packets then. Where the outage ended before the first mark, `no_loss` would be true of its period, and still mislead. Not changed |
+| 18 | Others, most with a hop in the middle that stopped forwarding while marking paused for it | The counts show the loss, and no mark names a site |
+
+Rings also ran out of their 128 free entries in the burst after a stall. With only a stall of 6 s and 175 traces, one run each, the misses fell from 8 to 3 with the shared queue and the other changes since.

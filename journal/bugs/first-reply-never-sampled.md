@@ -17,6 +17,7 @@
 **Found by** CI: the reproducer gave `no_loss` on "all 3 sampled packets" once, without the clause about the first replies.
 
 **Cause.** Two, of which the first is inferred from that headline: the clause was absent only if the sampler had matched all 4 replies. 40 further runs on 3 busy cores did not show it.
+With a status that holds the mutex for 2 ms longer, 1 of 24 runs gave the same headline, and none of 24 after the fix.
 
 - A packet only tries to take its sampler group's mutex, and stays unmarked if that fails. The first delivery publishes a status, which takes that mutex about when the reply enters.
   Flow counters cover any later packet that is passed over, but they begin with the first mark.
