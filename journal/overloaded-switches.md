@@ -53,7 +53,41 @@ A trace through such a switch takes longer, up to its window, and may end with f
 A switch whose CPU is overloaded without tracing, and which hundreds of traces cross, gives many of them `mark_unverified`, for lack of fingerprints.
 The flow counters of unmarked packets are not stopped, so a switch with almost no spare time can still lose packets to tracing. A collector of 0.4.0 ignores the divisor.
 
+## Second design
+
+The sections above describe the first. In `zone-loss --scale 0.406` on a saturated machine, it slowed traces to 0.3 marks a second until 80 s after the flood, which caused two thirds of the misses. It had three faults:
+
+- A queue that stayed an eighth full doubled the divisor without end.
+- It rose every 250 ms, while busy collectors took seconds to apply the first step.
+- Each short stall counted as a backlog, and restarted a recovery of up to 16 s a step.
+
+| change | rule |
+|---|---|
+| Proportional steps | An eighth of a queue gives 2 and a quarter 4. Half, or an overflow, gives 8, and only that goes on to quadruple the divisor, or stops the fingerprints |
+| No windup | For 5 s after a rise, the rate to which it will lead replaces the measured one. The divisor does not rise below 2,000 records a second, which take about 0.5% of a core |
+| A standing queue | Below half, four checks in a row must find a backlog |
+| Recovery | A step takes 0.5 s. That doubles, up to 8 s, whenever the divisor must soon rise again |
+| A longer window | The tracer adds the time that the divisor has cost, in steps of an eighth of the window, as far as the deadline leaves time for the proof. A flow below the divided rate loses none |
+
+The tracer sends the longer window, so agents of 0.4.0 follow it. Letting the sampler's own clock run slower was not built: the proofs read that clock as the time watched.
+
+A failed step: with the first two changes, any backlog soon after a step down restored that step. Random stalls then held the divisor wherever it was. 3,000 traces through one gateway on 5 saturated cores
+took 167 s instead of 20 s. The rules were not measured one by one, nor in `zone-loss`.
+
+Slowing lowers no trace's total of marks, so a lasting excess of arrivals needs admission. Holding new batch traces at a switch with a divisor was not built.
+
+The [cheaper visits](compact-visit-cost.md) removed the need for any slowing in `hot-gateway-vxlan`. The reproducer, with other values of its `HEADROOM`, lost these packets:
+
+| CPU time to spare | without a divisor | with it |
+|---|---|---|
+| 60% | 0, 0 | 0 in 5 runs, each with all 100,000 marks |
+| 40% | 6,206; 7,415 | 0; 665 |
+| 25% | 35,125; 30,091 | 8,256; 627 |
+
 ## Left open
 
-Beside other heavy work, the reproducer lost 3,526 packets in one of two runs of CI, and 686 in one of six further runs, against over 12,000 with 0.4.0. In the second the divisor had reached 16, so slower marks alone do not explain it.
-The cause may be the flow counters, or a limiter that the other work disturbed. The reproducer is an expected failure by chance, and still fails if the marks are not slowed.
+A switch with 40% to spare or less can still lose packets. The counters and fingerprints of unmarked packets [cost a quarter](compact-visit-cost.md#tenant-traffic-both-goals-are-missed) of the rate at any divisor, and the reaction takes a few hundred ms.
+With the queue before the rings, stopping the fingerprints saves little more than their hash.
+
+The first design's losses at 60% came beside other heavy work. With four busy loops on its cores, the reproducer lost 2,789 to 5,392 packets before any trace began in 3 of 5 runs, so such losses do not show a fault of tracing.
+It stays an expected failure by chance. It no longer infers the slowing from unused marks, because a slowed trace now uses them all. `TestDivisorOfASwitchSlowsItsTracesUntilItExpires` and the tests of the agent and the tracer check that instead.

@@ -10,4 +10,4 @@
 
 **Test.** `limits/marks-overload-busy-gateway`, `TestSwitchThatFallsBehindSlowsTheMarking` and `TestSocketLossBeyondThatWithSparseMarksFailsTheGate`.
 
-**Cost.** Such traces take longer, and may have fewer marks.
+**Cost.** Such traces take longer. [Their windows grow](slowed-traces-end-with-small-samples.md) by that time.
