@@ -120,7 +120,7 @@ func TestEveryInterfaceAnswersTicketsThatNeedOptions(t *testing.T) {
 		{fields: c.describeFlow("public", "vm", "", "flow", "tcp * -> "+publicFlow.GetDestinationAddress(), "packet_cap", "20"), expectedExitCode: 3,
 			expectedPatterns: []string{`denied at host-3: rule 22`}},
 		{fields: c.describeFlow("healthy", "vm", "", "tenant", "healthy", "window", "10s", "packet_cap", "30", "note", "Ticket 4711: slow uploads"),
-			expectedPatterns: []string{`sampled packets from \d\d:\d\d:\d\d to \d\d:\d\d:\d\d UTC`, `flow counts (are partial and )?show 0 of \d+ packets missing`, `limited the sample`}},
+			expectedPatterns: []string{`sampled packets from \d\d:\d\d:\d\d to \d\d:\d\d:\d\d UTC`, `flow counts (show 0 of \d+ packets missing|are partial and cover \d+ packets)`, `limited the sample`}},
 	}
 	for index, ticket := range tickets {
 		tickets[index].ids = c.submit(ticket.fields)
