@@ -103,3 +103,23 @@ These ran on 4 cores of a busy 32-core Xeon VM, most beside other tests or a sim
 | `TestLinuxScenario`, `TestOpenVSwitchScenario` | 3 of 4 each | With about three runnable threads for each core, the first traces had not ended by the kill. No verdict was wrong. The load ran in other sessions, against which the scheduler's autogroups make nice -10 ineffective. |
 
 The 3 packets that a bursty flow on OVN once missed did not come back in 12 traces of such flows, nor in 12 without the allowance for overtakers. Whether that allowance fixes them is unknown.
+
+## Repeating every reproducer
+
+One or two of CI's 647 reproducer runs failed by chance each time. So they ran in random order on 7 cores of a busy 32-core VM, up to 45 at once, with the cores about 85% busy. Cheap and new scripts ran most often.
+About 2,900 runs covered 579 command lines. Most emulated ones did not run. Many ran only two to four times, which misses most failures with a rate under 20%.
+
+| test | failures | cause | fix | afterwards |
+|---|---|---|---|---|
+| `marking/later-burst-hides-dropped-burst` | 7 of 43 | In the product: a replaced clock sample gave a false `no_loss`. | [The bug's file](bugs/later-burst-hides-dropped-burst.md) | 0 of 45 |
+| `trial/lost-flows-list-closed-connections` | 3 of 13 | In the product: two queries with one random port passed for a lasting connection. | [The bug's file](bugs/lost-flows-list-closed-connections.md) | 0 of 12 |
+| `verdicts/nat-neighbor-hides-lost-bursts` | 1 of 2. The other run had 18 lossy flows, and 16 are needed. | The 32 cases saturated the stand-in's one thread, so the guests omitted most of their bursts. | The same cases run in 4 labs, in turn. | 31 or 32 flows are lossy. With the programs from before the bug's fix, 13 of 31 verdicts are wrong. |
+| `verdicts/lossy-nat-neighbor-hides-lost-bursts`, an expected failure | None, but only 1 of 23 verdicts showed the bug | The same | The same | 3 to 6 of 32 show it. |
+| `history/small-cap-wildcard-inconclusive` | 8 of 9 on saturated cores, 0 of 8 at nice -15 | Its stand-in needs most of a core. | It has a `cores` file, as have seven like it, and seven emulated scripts that lacked one. | |
+| `access/inbound-trace-outlives-public-address` | Once, on cores that were saturated for 16 s | Its setup may take 15 s. | None | |
+| `TestEveryInterfaceAnswersTicketsThatNeedOptions` | 1 of 2 | If the window ends before the last mark, the counts are partial. The test allowed that, in a wording that verdicts no longer have. | It expects the present wording. | |
+| `TestProbeFilterKeepsTheOperatorsFilters` | 1 of 3 | An agent that was started just after a kill found its namespace's lock in use. The holder is unknown; an `nft` between fork and exec would explain it. | [The agent waits for the lock.](bugs/restarted-agent-finds-lock-in-use.md) | |
+
+The lab's tests, with `TestLinuxScenario` and the smoke test, passed once beside that load.
+
+**Left as it is.** `history/slightly-lossy-link-not-named` fails at 8 unnamed links of 40, and had 1 to 5 in 6 runs. With 149 marks, 4.9% of its traces lose none, so it should fail about once in 1,500 runs.

@@ -1,10 +1,12 @@
 package linux
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -26,8 +28,14 @@ func refuseOffload(format string, arguments ...any) error {
 
 // lockNamespace fails while another agent runs in this network namespace. Each would take the other's slot numbers in
 // skb->mark for its own. The name of an abstract socket belongs to the namespace, and is free once its process has ended.
+// A child that a killed agent was starting holds it until its exec, so a name in use is tried again for lockTimeout.
 func lockNamespace() (io.Closer, error) {
-	lock, err := net.ListenPacket("unixgram", "@hoptrace-agent-linux")
+	const lockName, lockTimeout, retryInterval = "@hoptrace-agent-linux", 2 * time.Second, 20 * time.Millisecond
+	lock, err := net.ListenPacket("unixgram", lockName)
+	for deadline := time.Now().Add(lockTimeout); errors.Is(err, unix.EADDRINUSE) && time.Now().Before(deadline); {
+		time.Sleep(retryInterval)
+		lock, err = net.ListenPacket("unixgram", lockName)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("another Linux agent may be running in this network namespace; stop it first: %w", err)
 	}
