@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"time"
 
@@ -66,6 +67,16 @@ func (c *Collector) checkCertificate() error {
 		return tracer.NewLocalError(fmt.Errorf("the certificate of collector %s expired at %s", c.config.Credentials.Identity().Name, expiry.UTC().Format(time.RFC3339)))
 	}
 	return nil
+}
+
+// computeMaxSocketCount returns engine.Config.MaxSocketCount. It leaves descriptors for controllers, metrics and certificates.
+func computeMaxSocketCount() int {
+	const reservedCount = 256
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil || limit.Cur > math.MaxInt32 {
+		return 0
+	}
+	return int(limit.Cur - min(reservedCount, limit.Cur/4))
 }
 
 // classifyDialError returns err as a tracer.LocalError if the collector has run out of descriptors, memory or local ports.

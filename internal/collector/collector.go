@@ -51,7 +51,8 @@ func New(config Config) *Collector {
 	c.monitor.lagSignal = make(chan struct{}, 1)
 	c.engine = engine.New(engine.Config{
 		Now: c.now, NewID: rand.Uint64, Dial: c.startDial, GetLateTime: c.findLateTime, NoteProgress: c.noteProgress,
-		RecordLimit: engine.DefaultRecordLimit, ContainsPanics: true, Logger: config.Logger, Registerer: config.Registerer,
+		MaxSocketCount: computeMaxSocketCount(),
+		RecordLimit:    engine.DefaultRecordLimit, ContainsPanics: true, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	return c
 }

@@ -39,6 +39,8 @@ type Config struct {
 	RecordLimit uint32
 	// RecordBudget, unless it is 0, replaces defaultRecordBudget.
 	RecordBudget int
+	// MaxSocketCount, unless it is 0, bounds the connections to agents and the dials together.
+	MaxSocketCount int
 	// ContainsPanics makes a panic of one tracer end only that tracer. The simulation leaves it off, to fail at once.
 	ContainsPanics bool
 	Logger         *slog.Logger
@@ -60,6 +62,7 @@ type Engine struct {
 	traces       map[mark.Tag]*assignedTrace
 	driverCount  int
 	links        map[string]*link
+	socketCount  int
 	closedLinks  recentSet
 	roundTrips   fleetRoundTrips
 	admission    admissionControl
@@ -108,6 +111,7 @@ func (e *Engine) RunIteration(hasMoreInput bool) (hasMoreWork bool) {
 	if startTime >= e.roundTrips.endTime {
 		e.roundTrips.endPeriod(startTime)
 		e.startQueue.endPeriod(e.roundTrips.median, e.countActiveTraces())
+		e.evictConnections()
 	}
 	e.startWaitingTraces()
 	loop.expireTimers(startTime)

@@ -135,6 +135,8 @@ func (e *Engine) HandleDial(switchID string, connection Connection, err error) {
 		l.connection, l.attemptTime, l.keepaliveTime = connection, tracer.Never, e.config.Now()+keepaliveTimeout
 		e.metrics.dials.Inc()
 		e.metrics.connections.Inc()
+	} else {
+		e.socketCount--
 	}
 	e.loop.changedLinks.add(l)
 }
@@ -425,10 +427,13 @@ func (l *link) startDial() {
 	l.isDialing, l.awaitsRedial, l.dialTime = true, false, e.config.Now()
 	// A TCP connection that times out reports that itself.
 	l.attemptTime, l.dialDeadline = l.dialTime, l.dialTime+DialTimeout+redialDelay+e.getAllowance(l.switchID)
-	if address, found := e.directory.GetAddresses()[l.switchID]; found {
-		e.config.Dial(l.switchID, address)
-	} else {
+	e.socketCount++
+	if address, found := e.directory.GetAddresses()[l.switchID]; !found {
 		e.HandleDial(l.switchID, nil, errUnknownSwitch)
+	} else if err := e.checkSocketCount(); err != nil {
+		e.HandleDial(l.switchID, nil, err)
+	} else {
+		e.config.Dial(l.switchID, address)
 	}
 }
 
@@ -437,6 +442,7 @@ func (l *link) disconnect() {
 		l.connection.Close()
 		l.connection, l.hasHeartbeats, l.window = nil, false, requestWindow{}
 		l.engine.metrics.connections.Dec()
+		l.engine.socketCount--
 	}
 }
 

@@ -42,7 +42,7 @@ func (q *redialQueue) takeTurn() bool {
 	if now < q.nextTime {
 		return false
 	}
-	q.nextTime = max(q.nextTime, now-redialBurstTime) + time.Duration(q.engine.countOwners())*time.Second/maxRedialRate
+	q.nextTime = max(q.nextTime, now-redialBurstTime) + max(time.Duration(q.engine.countOwners())*time.Second/maxRedialRate, q.engine.computeMinRedialInterval())
 	return true
 }
 

@@ -144,6 +144,9 @@ func (e *Engine) MeasureQueue() (queuedCount int, age time.Duration) {
 
 // hasRoomFor reports whether the limit allows trace to start.
 func (e *Engine) hasRoomFor(trace *assignedTrace) bool {
+	if !e.hasSocketsFor(trace.plan.GetIsBatch()) {
+		return false
+	}
 	if trace.plan.GetIsBatch() {
 		return e.countActiveTraces() < e.startQueue.limit.count
 	}
@@ -158,7 +161,7 @@ func (e *Engine) startTrace(trace *assignedTrace) {
 	q, now, state := &e.startQueue, e.config.Now(), trace.state
 	latestTime := trace.submitTime + trace.plan.GetDeadline().AsDuration() - trace.plan.GetWindow().AsDuration() - startMargin
 	mayWait := now < latestTime && len(state.GetGrants()) == 0 && !state.GetDecided() && state.GetRequestedEnd() == pb.EndCause_end_cause_unspecified
-	if !mayWait || e.hasFailedOrigins(trace) {
+	if !mayWait || e.hasFailedOrigins(trace) && e.hasSocketsFor(true) {
 		e.startQueuedTrace(trace)
 		return
 	}

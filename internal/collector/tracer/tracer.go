@@ -151,6 +151,12 @@ func (t *Tracer) IsOnPath(switchID string) bool {
 	return s != nil && s.isOnPath
 }
 
+// HasReleased reports whether switchID has confirmed its release.
+func (t *Tracer) HasReleased(switchID string) bool {
+	s := t.findSession(switchID)
+	return s != nil && s.isReleased
+}
+
 // setTime begins every call. A call that comes long after the wake time shows that the collector did not run.
 func (t *Tracer) setTime(now time.Duration) {
 	startTime := t.actions.WakeTime
