@@ -8,6 +8,6 @@
 
 **Fix.** The engine counts its sockets, and leaves 256 descriptors to the rest of the process. From half of the others it closes the connections that are idle or released, and from 90% new batch traces wait. Redials have at most 15%.
 
-**Test.** `TestTracesWaitForSocketsAndTakeThoseOfIdleConnections` and `TestNoDialExceedsTheLimitOfSockets`.
+**Test.** `TestTracesWaitForSocketsAndTakeThoseOfIdleConnections` and `TestNoDialExceedsTheLimitOfSockets`. A shortened `zone-loss --scale 0.035` with one collector under `prlimit --nofile=2000` logged `too many open files` 10 times before, and never after.
 
-**Cost.** Near the limit, traces wait and are refused, and handshakes are repeated. A closed connection no longer shows that a released hop has restarted, as after the end of any trace. The limit is read once, at the start.
+**Cost.** Near the limit, traces wait and are refused (21 of 4,752 in that run, against 2; 1,369 with a first version that had a threshold of 80% and no bound on redials), and handshakes are repeated. A closed connection no longer shows that a released hop has restarted, as after the end of any trace. The limit is read once, at the start.
