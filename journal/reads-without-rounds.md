@@ -43,6 +43,7 @@ An owner lookup can wait for a tick. It joins the next batch without a command, 
 
 The host was busier during the first run of the last two rows, in which the collectors took 2.28 and 2.01 cores against 2.02 to 2.11. By the ratio, **the gain is 18%**, from about 7.1 to 5.8 ms a trace. Most of the remaining reads are local.
 Ticks stay at 20 ms, because 25 leave no margin under 50 ms. The p99 rose with the gain. The probable cause is that a controller now stays below 0.6 cores, and so runs on one processor.
+It now keeps two above 0.35 cores. That came after these runs, and by the [earlier measurement](controller-floor.md) gives back up to 7% of the CPU time.
 
 | change | its own gain |
 |---|---|

@@ -23,6 +23,8 @@ const (
 	heavyCores     = 1.5
 	headroomFactor = 3
 	meanCheckCount = 10
+	// Above moderateCores it keeps two, so that no caller waits for a garbage collection on the only one.
+	moderateCores = 0.35
 )
 
 // processorPolicy chooses GOMAXPROCS from the load.
@@ -45,6 +47,8 @@ func (p *processorPolicy) update(usedCores float64, runnableCount int) int {
 	}
 	if p.meanCores += (usedCores - p.meanCores) / meanCheckCount; p.hasHeadroom && p.meanCores > heavyCores {
 		p.count = max(p.count, min(int(math.Ceil(headroomFactor*p.meanCores)), p.maxCount))
+	} else if p.hasHeadroom && p.meanCores > moderateCores {
+		p.count = max(p.count, min(2, p.maxCount))
 	}
 	return p.count
 }

@@ -31,7 +31,7 @@ func TestHeadroomIsKeptOnlyUnderAHeavyLoad(t *testing.T) {
 	for _, phase := range []struct {
 		demandCores   float64
 		expectedCount int
-	}{{0.9, 2}, {2.9, 9}, {8, 16}, {0.9, 2}} {
+	}{{0.9, 2}, {2.9, 9}, {8, 16}, {0.9, 2}, {0.5, 2}, {0.2, 1}} {
 		for range 200 {
 			policy.update(min(phase.demandCores, float64(policy.count)), 0)
 		}
