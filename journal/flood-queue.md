@@ -54,8 +54,10 @@ The lab's period is 30 s. Their memory with the default of 10 minutes was not me
 | | offered a second | verdicts a second, from 25 s until the last submission | wait p99, s | conclusive of live | cores of the stand-ins |
 |---|---|---|---|---|---|
 | Before [the fix](bugs/collectors-change-primary-under-overload.md), until 43 s | 700 | 16 | | | 5.6 |
+| ee06e8c6 | 160 | 94 | 48 | 99.7% | 3.4 |
 | ee06e8c6 | 280 | 126 | 56 | 99.6% | 3.6 |
 | ee06e8c6 | 700 | 145 | 155 | 99.3% | 5 to 5.8 |
 
-The best 15 s of these runs had 153 and 183 verdicts a second, the latter after the last submission. No run at the capacity itself was made. At 700 the stand-ins were saturated for the first 80 s and lagged by 2 s,
+Throughput no longer falls with the load. But the machine was shared, and the rates differ in the wrong direction by more than a tenth, so these runs do not show that 90% of the best is kept.
+The best 15 s had 183 verdicts a second, after the last submission. At 700 the stand-ins were saturated for the first 80 s and lagged by 2 s,
 because the controllers had accepted 13,600 traces before the first queue showed. The same overshoot makes the long waits.
