@@ -43,6 +43,8 @@ func TestSwitchThatFallsBehindSlowsTheMarking(t *testing.T) {
 		"a short queue":             {20000, func(f *fixture) { f.NoteReceiveBacklog(0.05) }, nil},
 		"drops":                     {100000, func(f *fixture) { f.CountReceiveDrops(1) }, []uint32{8, 32, 64}},
 		"drops and late collectors": {6000, func(f *fixture) { f.CountReceiveDrops(1) }, []uint32{4}},
+		"drops at the least rate":   {2500, func(f *fixture) { f.CountReceiveDrops(1) }, []uint32{2}},
+		"a backlog at that rate":    {2500, func(f *fixture) { f.NoteReceiveBacklog(0.2) }, []uint32{2}},
 		"drops without many marks":  {100, func(f *fixture) { f.CountReceiveDrops(1) }, nil},
 		"a long receive delay": {20000, func(f *fixture) {
 			f.ArriveFromTunnel("peer", pb.Link_geneve, nil, &agent.Packet{Flow: testPacket.Flow, ReceiveDelay: time.Second})

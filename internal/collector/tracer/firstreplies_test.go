@@ -56,13 +56,17 @@ func TestRepliesThatPassBeforeTheyCanBeMarkedWithholdNoLoss(t *testing.T) {
 		"late delivery record":           {exchange{requestCount: 20, deliveryDelay: 700 * time.Millisecond, deniedCount: 3}, pb.Outcome_inconclusive},
 		"prompt origin":                  {exchange{requestCount: 20, deniedCount: 3}, pb.Outcome_denied},
 		"prompt origin, one missed":      {exchange{requestCount: 20}, pb.Outcome_inconclusive},
+		"prompt origin, a long flow":     {exchange{requestCount: 250}, pb.Outcome_no_loss},
 		"predicted origin, no denial":    {exchange{requestCount: 20, isPredicted: true, armingDelay: time.Second, deliveryDelay: 100 * time.Millisecond}, pb.Outcome_no_loss},
 		"predicted origin, slow arming": {
 			exchange{requestCount: 20, isPredicted: true, armingDelay: 600 * time.Millisecond, deliveryDelay: 150 * time.Millisecond, deniedCount: 3}, pb.Outcome_denied,
 		},
 	} {
+		const incompleteReplies = "no_loss, inconclusive sample_incomplete s0"
 		if verdict := test.trace(t); verdict.GetOutcome() != test.expected {
 			t.Errorf("%s: outcome = %s (%s), expected %s", name, verdict.GetOutcome(), describe(verdict), test.expected)
+		} else if test.expected == pb.Outcome_inconclusive && describe(verdict) != incompleteReplies {
+			t.Errorf("%s: verdict = %q, expected %q", name, describe(verdict), incompleteReplies)
 		}
 	}
 }
