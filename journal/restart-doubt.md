@@ -21,7 +21,7 @@ The doubt lasted 5 s for each link behind the restart, so up to 35 s. `zone-loss
 | A flag on each leave that its key is new | Not built. It is the observation below, but changes both agents and the record format |
 | **Ask the sender of a late arrival for its visits of the 5 s before** | Chosen. A hop that had no equal visit has forwarded no equal packet, so only the restarted hop's own link is in doubt. It extends a claim, which every agent supports, and only when an arrival is in doubt |
 | Begin the sample again after the last delivery in doubt ([the code](experiments/sample-after-doubt.patch)) | Rejected. It left 33 of 60 packets, cannot help a lossy flow, and the checker rejects a `sample_restart` for a restart before the submission |
-| **Begin the sample once the doubt is over** | Chosen, if the switch has booted and the path has the compact mark. One discovery packet shows both. It costs such a trace up to 5.5 s after the switch's arming |
+| Begin the sample once the doubt is over ([the code](experiments/sample-after-boot.patch)) | Built, and undone: [an outage during that wait gave `no_loss`](bugs/boot-wait-clears-early-outage.md) |
 | The same after every start of an agent | Not built. A Linux agent cannot tell its first start from a restart, so every trace just after an installation would wait |
 | **Join the counts of two routes that balance at every anchor** | Chosen. The counts were partial at each change of route, so nothing could replace the marks that an unarmed router had stripped |
 
@@ -36,7 +36,7 @@ The runs overlapped, and the second had stalls, which gave 19 further misses.
 |---|---|---|---|
 | Before | 177 | 183 | 379 |
 | The sender's earlier visits | 24 | 56 | 74 |
-| The wait after a boot, and joined counts | 9 | 20 | 29 |
+| The wait after a boot, since undone, and joined counts | 9 | 20 | 29 |
 
 The 9 began to mark within 8 s of the return without waiting, probably because the booted hint had not answered yet. The joined counts were measured only in the simulator: 5 of 5 seeds of a move to a booting router are `no_loss`, from 0,
 and so is a late reroute with per-trace arming, which was a known issue. In 1,500 schedules of `equal_packets` with compact links, the first change raised the conclusive share from 65.11% to 65.36%, and no further schedule failed.

@@ -9,7 +9,7 @@ import (
 )
 
 // Discovery packets find the hops that are not armed yet, so that no packet of the sample meets one. Their grant declares
-// them before they are marked. They are needed if hops arm for each trace, if a hint is not armed or has just booted, and before a short sample.
+// them before they are marked. They are needed if hops arm for each trace, if a hint is not armed, and before a short sample.
 const (
 	// maxDiscoveryCount bounds the packets for one connection. A wildcard may take one in wildcardDiscoveryDivisor IDs
 	// of the cap, to find the branches of its connections.
@@ -52,7 +52,7 @@ func (g *grantPlanner) planDiscovery(o *origin) (packetCount uint32, isDone bool
 		if !g.decidePreparation(o) {
 			return 0, false
 		}
-		return 1, !canRepeat || (!armsPerTrace && !g.hasSession(g.isUnarmedHint) && !g.hasSession(g.hasRecentBoot) && g.preparation != preparationRunning)
+		return 1, !canRepeat || (!armsPerTrace && !g.hasSession(g.isUnarmedHint) && g.preparation != preparationRunning)
 	}
 	if g.countUnused(o) > 0 {
 		d.useTime = unset
@@ -82,7 +82,7 @@ func (g *grantPlanner) planDiscovery(o *origin) (packetCount uint32, isDone bool
 		return 0, false
 	case hasArmedHop && (!isDelivered || branchCount > 0):
 		return max(1, min(d.packetCount, branchCount-min(branchCount, grantedCount))), false
-	case g.now < settleTime || g.awaitsBootedHop():
+	case g.now < settleTime:
 		return 0, false
 	case isDelivered && isFast && grantedCount < branchCount:
 		return min(3*grantedCount+1, branchCount-grantedCount), false

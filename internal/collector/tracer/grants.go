@@ -149,8 +149,7 @@ func (g *grantPlanner) writeProgress() {
 				// Until then, each connection of a wildcard would take an ID from the forward sample for nothing.
 				allowed.end = g.plan.GetPacketCap()
 			}
-			isPathSearch := !s.status.GetArmsAhead() || g.preparation == preparationRunning || (!g.wasIdle && g.startsRepliesAtSecondGrant()) ||
-				(len(g.state.GetWindowStartAges()) == 0 && g.awaitsBootedHop())
+			isPathSearch := !s.status.GetArmsAhead() || g.preparation == preparationRunning || (!g.wasIdle && g.startsRepliesAtSecondGrant())
 			grants = appendGrants(slices.Clip(grants), uint32(len(g.origins)+index), s.status.GetEpoch(), isPathSearch, 1, allowed, countProvisionalIDs(g.plan.GetPacketCap()))
 		}
 	}

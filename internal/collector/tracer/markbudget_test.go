@@ -40,3 +40,16 @@ func TestWindowGrowsByTheTimeThatAnOverloadedSwitchCosts(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartedSamplerGetsOnlyTheRemainderOfALengthenedWindow(t *testing.T) {
+	n := newNetwork(t, true)
+	n.packetInterval = 500 * time.Millisecond
+	n.AfterFunc(10*time.Second, func() { n.switches[3].markRateDivisor = 64 })
+	n.AfterFunc(12*time.Second, func() { n.switches[3].markRateDivisor = 1 })
+	n.switches[0].scheduleRestart(50130*time.Millisecond, 2*time.Second, n.switches[0].makeConfig(true), true)
+	n.run()
+	// The window of 60 s grows by at most two steps of 7.5 s.
+	if n.markCount < 110 || n.markCount > 150 {
+		t.Errorf("verdict = %q with %d marks, expected 110 to 150", describe(n.verdict), n.markCount)
+	}
+}

@@ -20,6 +20,9 @@ type origin struct {
 	// epoch and sampler are from the hop's latest status; sampler is nil until a status has it.
 	epoch   uint64
 	sampler *pb.SamplerStatus
+	// baseWindow is the window, without an extension, of the sampler in windowEpoch.
+	baseWindow  time.Duration
+	windowEpoch uint64
 	// stateTime is when the sampler was first seen in its state.
 	stateTime time.Duration
 	// firstOpenTime is when it was first seen open, in any epoch, and matchTime when its matched count last changed.

@@ -56,16 +56,12 @@ func (c *samplerController) buildSampler(o *origin) *pb.Sampler {
 	sampler := &pb.Sampler{
 		SamplerId: uint64(o.index), RateGroup: uint32(o.GetDirection()), Port: o.GetPort(), Selector: o.GetSelector(), Filter: o.GetFilter(),
 		Probe: c.plan.GetProbe(), Stop: o.isStopping, MarksPerSecond: o.sent.marksPerSecond, Lease: int64(c.deadline - c.now),
-		Window: int64(c.computeRemainingWindow(o)), GrantEpoch: o.sent.grantEpoch, IsFinalGrant: o.sent.isFinalGrant, EchoIdentifier: o.GetEchoIdentifier(),
+		Window: int64(c.computeSamplerWindow(o)), GrantEpoch: o.sent.grantEpoch, IsFinalGrant: o.sent.isFinalGrant, EchoIdentifier: o.GetEchoIdentifier(),
 		FollowsDeliveries: o.GetFollowsDeliveries(), RequiresRequest: o.requiresRequest(),
 	}
 	if len(c.state.GetGrants()) > 0 {
 		sampler.DiscoveryCount = c.countDiscoveryIDs(o)
 		sampler.FirstMarkDelay = new(int64(c.computeFirstMarkDelay(o)))
-	}
-	if c.windowExtension > 0 {
-		// A sampler keeps its longest window, so the remainder would not lengthen it.
-		sampler.Window = int64(c.getWindow())
 	}
 	if o.discovery.epoch == o.epoch {
 		sampler.Window += int64(o.discovery.windowUsed)

@@ -40,6 +40,22 @@ func (t *originTable) computeRemainingWindow(o *origin) time.Duration {
 	return min(window, max(window-usedTime, timing.idleReplyTime))
 }
 
+// computeSamplerWindow returns the window to send to o. Only a sampler that is known to be open gets the trace's extension, on top of
+// the window with which it was created.
+func (t *originTable) computeSamplerWindow(o *origin) time.Duration {
+	remainingTime := t.computeRemainingWindow(o)
+	if !o.isOpen() || o.session.state != pb.ArmState_armed {
+		return remainingTime
+	}
+	if o.windowEpoch != o.epoch {
+		o.windowEpoch, o.baseWindow = o.epoch, min(remainingTime+o.getWindowUsed(), t.plan.GetWindow().AsDuration())
+	}
+	if t.windowExtension == 0 {
+		return remainingTime
+	}
+	return o.baseWindow + t.windowExtension
+}
+
 // isIdleSuccessor reports whether o follows a migration, and the earlier origins have reported that nothing matched.
 func (t *originTable) isIdleSuccessor(o *origin) bool {
 	return !o.isReply() && o.index >= len(t.plan.GetOrigins()) && !t.hasOrigin(func(other *origin) bool {

@@ -89,18 +89,16 @@ func TestLongWaitAndNotAnEarlyRestartIsTheReasonForDoubtfulArrivals(t *testing.T
 }
 
 // Trace 2 uses the record memory, which shows the next agents that they have a predecessor.
-func TestSampleBeginsAfterTheDoubtThatABootCauses(t *testing.T) {
+func TestOutageJustAfterABootIsSampled(t *testing.T) {
 	for _, switchIDs := range []string{"a", "b", "a,b"} {
 		for _, directions := range []string{"", " trace_replies"} {
 			script := "arming_delay.p50=1s arming_delay.p99=1s\nflow packets_per_second=20 reply\n stage switch_ids=a link=vxlan\n stage switch_ids=b link=vxlan\n stage switch_ids=c link=vxlan\n" +
 				"trace tag=1 submit_time=100s packet_cap=60 marks_per_second=10 window=1m deadline=5m hint_switch_ids=b,c" + directions + "\n" +
 				"flow id=2 packets_per_second=20\n stage switch_ids=a\n stage switch_ids=b\n stage switch_ids=c\ntrace tag=2 flow_id=2 submit_time=5s packet_cap=10\n" +
-				"network-fault id=first kind=delay switch_id=a on_link delay=200ms\nnetwork-fault id=second kind=delay switch_id=b on_link delay=200ms\n" +
-				"tracer-fault id=outage kind=stop_switch start=20s end=98s switches=" + switchIDs + "\n"
-			for expectedWord, fault := range map[string]string{"outcome=no_loss": "", "forward_site=c": "network-fault id=drop kind=drop switch_id=c probability=0.3\n"} {
-				if matchCount := countVerdicts(t, script+fault, expectedWord, 2); matchCount < 2 {
-					t.Errorf("boot of %s%s: %d of 2 verdicts have %s, expected all", switchIDs, directions, matchCount, expectedWord)
-				}
+				"tracer-fault id=outage kind=stop_switch start=20s end=98s switches=" + switchIDs + "\n" +
+				"network-fault id=drop kind=drop switch_id=c start=102s end=103s\n"
+			if matchCount := countVerdicts(t, script, "forward_site=c", 2); matchCount < 2 {
+				t.Errorf("boot of %s%s: %d of 2 verdicts name c, expected all", switchIDs, directions, matchCount)
 			}
 		}
 	}

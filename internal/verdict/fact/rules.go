@@ -127,7 +127,7 @@ const (
 	RepliesByOrigin
 	// SingleMissedReply: One reply that precedes the first mark of a short flow's replies withholds no_loss.
 	SingleMissedReply
-	// EarlierClaims: A hop behind a restarted one may have records of equal packets from before the trace, and a discovery packet in doubt leaves the sample.
+	// EarlierClaims: A hop behind a restarted one may have records of equal packets from before the trace.
 	EarlierClaims
 )
 

@@ -125,7 +125,7 @@ func (a *Analysis) addGroups(sample *Sample) {
 func (a *Analysis) mayHaveMetUnarmedHop(group *Group) bool {
 	if group.State != pb.Fate_delivered {
 		return slices.Contains([]PremiseName{hopArmed.name, receiverArmed.name, predecessorSent.name, idsAccounted}, group.Missing.Premise) ||
-			group.Missing.HasCause(fact.Restarted) || (a.Applies(fact.EarlierClaims) && group.Missing.HasCause(fact.RestartedEarlier))
+			group.Missing.HasCause(fact.Restarted)
 	}
 	nextHopIndex := uint32(0)
 	for _, step := range group.Steps {
