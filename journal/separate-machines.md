@@ -145,3 +145,34 @@ At a quarter of that size and the same load for each core, the wait p99 is now 2
 2. Can 50,000 traces mark at once (`headroom`)?
 
 The first needs 3 controllers, 6 collectors, a machine for the clients, and about 45 cores of switches. Machines that are half idle kept up before, and the tunnel of each takes about a core, so the switches get 20 machines of 8.
+
+### `zone-loss` at 857281af, seed 6201
+
+30 VMs of 8 cores, with a round trip of 2 ms. The switches lost power at 20 s. The leader's machine and two collectors' were cut off and lost power at 27 s. Hosts took up to 3 cores of a machine of switches, and the guests lagged by 2.1 s.
+
+| seconds | p50 | p90 | p99 | last | mean of the slowest 1% |
+|---|---|---|---|---|---|
+| Acknowledgement | 0.04 | 0.54 | 3.8 | 7.6 | 0.5 |
+| Arming, with the collectors' queue | 3.3 | 14.0 | 50.3 | 75.5 | 18.5 |
+| Marking, with the wait for a switch's budget | 6.4 | **82.5** | **96.9** | 154 | 107.8 |
+| Proof | 2.3 | 6.4 | 10.1 | 66.7 | 4.0 |
+| **Wait** | **15.9** | **94.3** | **113.9** | **163** | **130.7** |
+| The limit | 9.4 | 11.3 | 14.0 | 33.2 | 10.0 |
+
+In the flood, each of 4 collectors computed on 3.8 cores, spent 1.3 in the kernel and had 2.7 idle. The 2 controllers computed on 4.4 and 3.4. Disks took 0.2 cores. Garbage collection was 27% of a collector and 18% of a controller.
+
+**The answer is no.** The cluster gave 1,680 verdicts a second in the flood, against 1,307 with 0.4.0 on other VMs, and 97.8% of live traces were conclusive. The faster collectors then met three new limits:
+
+- **The budget of the busiest routers.** Each collector held up to 5,800 started traces for 80 to 100 s, while the busiest router got 16,274 of its 20,000 marks a second. From 100 to 160 s that backlog made the controllers refuse nearly all automation:
+  45,809 traces in all, 22,291 of them of small tenants.
+- **Open files.** Held traces keep their connections, and every collector reached its limit of 20,000. It then could not serve its metrics or reload its certificate.
+- **A gate failed.** The checker rejected 10 `records_incomplete` and one `hop_stalled`. No site was wrong.
+
+### `headroom` at 3bf0a238, seed 6202
+
+68 VMs with 520 cores. The scenario was cut to 80 s at 3,100 traces a second, with trunks and 104 switch processes, and **without its kills and its final overload**. 5% of the traces were judged. Every gate was zero.
+
+2,522 of the 12,292 judged traces marked at once, which is **about 51,000 of all**, from 20 to 40 s. That did not last: the acknowledgement p99 rose to 6 to 9 s, 23% of the judged submissions were refused or got no answer, and marking fell to about 28,000.
+Of the live traces 99.69% were conclusive, with a wait p99 of 67 s against a limit of 42. The cluster gave at least 1,980 verdicts a second, for 16 ms each.
+
+The collectors had half of their cores idle. The 3 controllers were busy on 4.5 to 5.3 cores each, and the clients' one machine on 5.6, so the limit is at the API; which side was not separated. The guests lagged by 5.9 s.
