@@ -25,7 +25,9 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [linux-compact-mark](linux-compact-mark.md) | Set the outer TTL at the underlay, and split a TCP buffer to mark one segment | 20 of 20 cells on VXLAN and 8 of 8 on OVN, from 0; a traced bulk flow on a CPU-bound path loses 16 to 37% |
 | [bulk-tcp](bulk-tcp.md) | Keep splitting a buffer where the queue has room, and keep the 16-byte mark | Whole buffers clear no healthy TCP flow; a traced flow loses 7 to 23%, against a goal of 2% |
 | [whole-buffers](whole-buffers.md) | A TCP buffer leaves whole, and its outer TTL tells the receiver which segment is marked | Replaces the split of the two entries above, which dropped segments in four ways |
+| [ttl-filters](ttl-filters.md) | Test each peer with ICMP echoes, and withhold the outer TTLs that its path loses | No tunnel packet is lost behind a filter that the echoes show. Other filters still drop marked buffers |
 | [claims-by-key](claims-by-key.md) | Traces that share a selector get only the visits that their own leaves name | 600 traces of 10 flows take 0.6 GiB instead of 8 |
+| [compact-visit-cost](compact-visit-cost.md) | Hold a flow's visits in a circular buffer, and queue the fingerprints | A compact visit takes 4.2 µs instead of 8.2. Both goals for the forwarding rate are missed |
 | [delivery-counters](delivery-counters.md) | Count a wildcard's packets at each port that delivers a mark | Four false all-clears are withheld, without a site |
 | [linux-fingerprints](linux-fingerprints.md) | Keep the Linux agent's fingerprints in two shared rings in the kernel | No user-space work for a packet, and a busy flow does not overwrite a quiet one |
 | [arming-ahead](arming-ahead.md) | One standing rule for all tags is the default | Excess p99 of 0.15 s, against 3.4 s for a rule for each trace |
@@ -49,6 +51,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [analysis-schedule](analysis-schedule.md) | When the collector analyzes its evidence | Only when the result can change what the trace does next |
 | [short-waits](short-waits.md) | End a whole denial after 16 marks, and pause a fast sample for the margin of a link | With the default settings a denial waits 2.9 s and a lossy link 9.8 s. 3 more of 7,392 verdicts omit a site |
 | [restarts](restarts.md) | Pause marking while a hop is down, and keep records in a file that outlives the agent | Conclusive share from 93.4% to about 99%. Later packets replace the provisional ones that a reboot leaves unproven |
+| [restart-doubt](restart-doubt.md) | Ask the hops behind a restarted one for their earlier visits | 24 misses at a zone's return instead of 177. Waiting for the doubt to end hid outages, and was undone |
 | [maintenance](maintenance.md) | Keep a sample on one side of a migration, and fetch a drained gateway's records at the reroute | Traces of migrating VMs from 39% to 99% conclusive in the simulation |
 | [attachment](attachment.md) | One invariant for late records, instead of special cases | A relaxed check was withdrawn; its replacement excuses no injected defect |
 | [stored-wording](stored-wording.md) | The committing controller stores a verdict's wording beside it | An upgrade cannot change it, for 122 bytes in the archive and the time of one read |
@@ -81,14 +84,16 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [dead-switches](dead-switches.md) | One rate of redials for the fleet, outages for two collectors, a zone as one switch, heartbeats | The wait behind a dead zone fell from 60 to 10 s |
 | [dormant-traces](dormant-traces.md) | Traces that wait for dead switches count against no start limit, and a collector sheds their excess | A flood into a dead zone no longer stops all starts |
 | [start-limit](start-limit.md) | The limit of running traces follows the traces that end, and long phases run in parallel at once | An overloaded collector gave 61 verdicts a second instead of 26 |
+| [flood-queue](flood-queue.md) | The loop measures its own delay, and traces from a failed zone take no room | At a quarter of the brief's fleet, the wait p99 fell from 38 to 25 s |
 | [late-advances](late-advances.md) | A late advance postpones no fetch, excuses no dead switch, and moves the deadline at most three times | The longest wait of a full `zone-loss` fell from 299 to 84 s |
 | [slow-collectors](slow-collectors.md) | A lagging collector measures its share of a core | With 2% of one, the longest wait fell from 55 to 4.2 s |
 | [mark-budget](mark-budget.md) | Traces reserve their rates along their paths, and batch traces pause without room | A gateway stays within its budget, with the same verdicts |
-| [overloaded-switches](overloaded-switches.md) | A switch that falls behind gives the collectors a divisor for the rates | A hot gateway on VXLAN loses no packet, and 60% of its traces are conclusive |
+| [overloaded-switches](overloaded-switches.md) | A switch that falls behind gives the collectors a divisor for the rates | A hot gateway on VXLAN loses no packet. A switch with 40% of its CPU time to spare, or less, still can |
 | [request-window](request-window.md) | A window of bytes bounds the unanswered requests to an agent | A busy agent recovers from a pause |
 | [collector-cost](collector-cost.md) | Fewer messages, one event loop, and admission of whole traces | Cost follows the number of messages, not their size |
 | [collector-variants](collector-variants.md) | Reused memory, resumed TLS sessions and a smaller heap goal | 7 to 10% less CPU time, part of it spent on a quarter less memory. About 7 ms a trace remain, against a goal of 2.5 |
 | [collector-cpu](collector-cpu.md) | Huge pages, fewer advances, and a pointer-free index of compact leaves | 19% less CPU time, at about 5 ms a trace against a goal of 3.3; handshakes and messages take 2.1 ms |
+| [collector-messages](collector-messages.md) | Claims go with the first request, and visits are joined in place | 10 to 20% less CPU time on VXLAN, and none on Geneve. Fewer messages gained nothing |
 | [local-costs](local-costs.md) | A slow flow's ring grows by its use; no timer is reset for a batch; no pools | 15% smaller buffers in the agents, and about 1% less CPU time |
 | [backlog-drain](backlog-drain.md) | Fetch and judge a backlog once, behind new traces | Affected excess p99 from about 7 to 2 s at a third of the size; `late-records` became slower |
 
@@ -105,6 +110,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [one-writer](one-writer.md) | The leader joins the batches and heartbeats of one tick into one proposal | 60 proposals a second instead of 145, and 16% less CPU time with three smaller changes. The goal of 3 ms a trace is missed |
 | [controller-heap](controller-heap.md) | Active traces stay encoded, and the heap is sized by the work of a collection | A decided trace is 11 objects instead of 84, and the peak memory 23% lower. The CPU time at a fifth of the load is unchanged, and the goal of 3 ms a trace is missed |
 | [controller-floor](controller-floor.md) | Huge pages, partial decoding and ticks of 20 ms; no gating of reads at the ticks | 7% less CPU time and 6% less memory. The goals of 2.7 ms and 1,000 MiB are missed: the log and single API calls alone take 2.7 ms |
+| [reads-without-rounds](reads-without-rounds.md) | The log's batch confirms a submission's inventory, in place of a quorum round | 18% less CPU time. The goals of 2.7 ms and 1 GiB are missed |
 | [webhooks](webhooks.md) | How do verdicts reach a ticket system across crashes? | A stored cursor of the verdict stream, which is also a lease |
 | [bulk-api](bulk-api.md) | A stream of verdicts whose cursor is a revision and an archive position | It resumes at any controller, at least once, and stores nothing |
 | [controller-cpu](controller-cpu.md) | Pace the batches, and read locally | 2.45 to 1.06 cores, for 22 ms of acknowledgement p99. control-plane-cost and trace-log shorten the interval |

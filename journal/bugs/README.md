@@ -73,6 +73,7 @@ These share a test with a known issue. Most were fixed in part.
 - [batch-claims-block-interactive-trace](batch-claims-block-interactive-trace.md): 64 batch traces blocked an interactive one over VXLAN
 - [batch-probes-starve-interactive-probes](batch-probes-starve-interactive-probes.md): Batch traces took an interactive trace's probes
 - [blocked-bridge-port-has-no-site](blocked-bridge-port-has-no-site.md): A bridge's port that does not forward had no site
+- [boot-wait-clears-early-outage](boot-wait-clears-early-outage.md): An outage just after a boot gave `no_loss`
 - [bridge-mtu-drop-has-no-reason](bridge-mtu-drop-has-no-reason.md): A frame above the MTU of a bridge port had no reason
 - [brief-delay-hides-later-stripping](brief-delay-hides-later-stripping.md): One delayed mark turned `mark_lost` into `mark_unverified`
 - [brief-takeover-gives-unsampled-loss](brief-takeover-gives-unsampled-loss.md): A brief takeover gave `unsampled_loss` on the link to the old router
@@ -99,9 +100,12 @@ These share a test with a known issue. Most were fixed in part.
 - [collector-misses-moved-controllers](collector-misses-moved-controllers.md): A collector did not follow a controller to a new address
 - [collector-never-loads-directory](collector-never-loads-directory.md): A collector never loaded the switch directory
 - [collector-restart-hides-dropped-burst](collector-restart-hides-dropped-burst.md): A restart hid the loss of a burst
+- [collector-runs-out-of-descriptors](collector-runs-out-of-descriptors.md): A collector ran out of file descriptors
+- [collectors-change-primary-under-overload](collectors-change-primary-under-overload.md): Overloaded controllers made the collectors change their primary every second
 - [compact-claim-marks-other-vms-replies](compact-claim-marks-other-vms-replies.md): Two traces behind one NAT marked each other's replies
 - [compact-traces-exhaust-memory](compact-traces-exhaust-memory.md): Traces of one flow over VXLAN took quadratic memory
 - [compaction-outruns-backup](compaction-outruns-backup.md): Backups failed by compaction at half of the quota
+- [competing-marks-pass-for-unmarked-loss](competing-marks-pass-for-unmarked-loss.md): Two traces of one flow named a link that dropped only marks
 - [complete-counts-omit-last-lost-burst](complete-counts-omit-last-lost-burst.md): Complete counts omitted the loss of a last burst
 - [complete-counts-omit-packets](complete-counts-omit-packets.md): `counts_complete` for counts that omitted up to 30% of the period
 - [concurrent-imports-skip-removal-check](concurrent-imports-skip-removal-check.md): Concurrent imports skipped the removal check
@@ -147,6 +151,7 @@ These share a test with a known issue. Most were fixed in part.
 - [down-routed-bridge-called-full-queue](down-routed-bridge-called-full-queue.md): A stopped guest behind a routed bridge was called a full queue
 - [down-switch-ends-healthy-trace](down-switch-ends-healthy-trace.md): A switch without its management network ended a healthy trace
 - [down-underlay-blames-link](down-underlay-blames-link.md): An underlay interface that was set down named the link
+- [downgrade-shows-other-tenants-vm](downgrade-shows-other-tenants-vm.md): A controller of 0.4.0 showed another tenant's VM from a later verdict
 - [drained-host-restart-voids-trace](drained-host-restart-voids-trace.md): Restarting a host after the VM had left it voided a healthy trace
 - [dropped-duplicate-voids-delivery](dropped-duplicate-voids-delivery.md): A duplicate that its port dropped made a delivery `delivered_elsewhere`
 - [drops-call-denials-full-connection-table](drops-call-denials-full-connection-table.md): The drop history called a rule's drops a full connection table
@@ -192,6 +197,7 @@ These share a test with a known issue. Most were fixed in part.
 - [external-etcd-loses-traces](external-etcd-loses-traces.md): With an external etcd 3.4.16, acknowledged traces were `not_found`
 - [external-etcd-unchecked-without-ca-file](external-etcd-unchecked-without-ca-file.md): An external etcd was not checked without `--store-ca-file`
 - [failed-link-of-many-connections-not-named](failed-link-of-many-connections-not-named.md): A link that fails for good under a flow of 1,000 connections was not named
+- [failover-groups-indexed-by-parallel-tracers](failover-groups-indexed-by-parallel-tracers.md): Parallel tracers could crash a collector after a change of the directory
 - [failover-to-hung-standby-blames-link](failover-to-hung-standby-blames-link.md): A failover to a hung standby, and back, named the link
 - [false-outage-after-scale-out](false-outage-after-scale-out.md): Adding a collector made verdicts report an outage
 - [fast-restore-overruns-quota](fast-restore-overruns-quota.md): A fast restore passed the quota
@@ -289,6 +295,7 @@ These share a test with a known issue. Most were fixed in part.
 - [k7-no-loss-across-router-outage](k7-no-loss-across-router-outage.md): `no_loss` for a period in which a router was dead
 - [keys-void-healthy-short-connections](keys-void-healthy-short-connections.md): Healthy short connections behind a NAT on plain VXLAN were inconclusive
 - [killed-compression-leaves-audit-files](killed-compression-leaves-audit-files.md): A kill during the audit log's compression left a temporary file for ever
+- [killed-sender-miscounts-datagram](killed-sender-miscounts-datagram.md): A reproducer's sender could send a datagram that it did not count
 - [lab-misses-starved-agent](lab-misses-starved-agent.md): The lab called a true stall of a real agent untrue
 - [lab-slow-read-counts-as-lost](lab-slow-read-counts-as-lost.md): The lab counted a slow read as a changed verdict
 - [large-inventories-starve-parallel-tests](large-inventories-starve-parallel-tests.md): Tests of the controller timed out with the race detector
@@ -322,6 +329,7 @@ These share a test with a known issue. Most were fixed in part.
 - [list-times-truncated](list-times-truncated.md): `since` and `until` were compared in microseconds
 - [localized-error-value-skips-row](localized-error-value-skips-row.md): A row that started with a localized `#N/A` was skipped silently
 - [long-list-fails-on-distant-bucket](long-list-fails-on-distant-bucket.md): A long list never succeeded with a bucket that answers in 100 ms
+- [long-wait-called-restart](long-wait-called-restart.md): `hop_restarted` names a restart that was too early to matter
 - [lossy-link-beside-open-vswitch-not-named](lossy-link-beside-open-vswitch-not-named.md): A link that loses 25% next to Open vSwitch was sometimes not named
 - [lost-flow-credits-all-loss-to-one-site](lost-flow-credits-all-loss-to-one-site.md): A listed flow credited all its loss to one site
 - [lost-flows-list-closed-connections](lost-flows-list-closed-connections.md): The suggested commands traced connections that had closed
@@ -487,6 +495,7 @@ These share a test with a known issue. Most were fixed in part.
 - [prompt-restore-sends-no-notice](prompt-restore-sends-no-notice.md): A prompt restore sent no `verdicts_omitted`
 - [provider-neighbors-delivered-elsewhere](provider-neighbors-delivered-elsewhere.md): Flows between VMs of one provider network were `delivered_elsewhere`
 - [public-address-trace-follows-internal-client](public-address-trace-follows-internal-client.md): The trace of a public address named an internal client's host
+- [purged-neighbor-queue-called-unknown](purged-neighbor-queue-called-unknown.md): Packets that waited for an absent neighbor were dropped for an "unknown" reason
 - [queued-copy-loses-its-slot](queued-copy-loses-its-slot.md): A marked packet in a qdisc lost its slot
 - [quorum-test-hangs-in-its-cleanup](quorum-test-hangs-in-its-cleanup.md): A test without a quorum hung in its cleanup
 - [rare-false-all-clears-in-the-simulation](rare-false-all-clears-in-the-simulation.md): Four false all-clears on samples of one to twenty packets
@@ -541,7 +550,9 @@ These share a test with a known issue. Most were fixed in part.
 - [restart-discards-later-packets](restart-discards-later-packets.md): A sample that began again discarded packets from after its start
 - [restart-doubt-names-the-receiver](restart-doubt-names-the-receiver.md): `hop_restarted` names a switch whose restart caused no doubt
 - [restart-leaves-hidden-versions](restart-leaves-hidden-versions.md): After a restart, expired segments of a versioned bucket were only hidden
+- [restart-repeats-lengthened-window](restart-repeats-lengthened-window.md): A restart repeated the whole window of a slowed trace
 - [restart-test-depends-on-the-flush](restart-test-depends-on-the-flush.md): `TestRestartOnAHealthyPath` failed in 6 of 1,500 runs
+- [restarted-agent-finds-lock-in-use](restarted-agent-finds-lock-in-use.md): A Linux agent that was started just after a kill refused to run
 - [restore-after-unfinished-move](restore-after-unfinished-move.md): A restore after an unfinished move omitted the traces on the disks
 - [restore-bucket-ignores-disks](restore-bucket-ignores-disks.md): A restore into a bucket ignored the disks
 - [restore-deletes-served-segments](restore-deletes-served-segments.md): A restore deleted the segments of one that had finished
@@ -598,6 +609,7 @@ These share a test with a known issue. Most were fixed in part.
 - [slow-store-test-lowers-limit](slow-store-test-lowers-limit.md): `TestSubmissionsAreRefusedWhileTheStoreIsSlow` failed on busy cores
 - [slow-trace-suspends-other-traces](slow-trace-suspends-other-traces.md): A slow trace suspended the other traces of its flow
 - [slow-watermark-voids-counted-discards](slow-watermark-voids-counted-discards.md): A busy host's counted discards had no location
+- [slowed-traces-end-with-small-samples](slowed-traces-end-with-small-samples.md): Slowed traces ended with small samples
 - [small-cap-lossy-link-not-named](small-cap-lossy-link-not-named.md): With a cap of 40, a link that loses a third of the packets is not named
 - [small-client-faults](small-client-faults.md): Four faults of `verify`, `batch`, incidents and the page
 - [space-alarm-hides-collectors](space-alarm-hides-collectors.md): Under etcd's quota alarm, the status said that no collector runs
@@ -641,6 +653,7 @@ These share a test with a known issue. Most were fixed in part.
 - [trace-resolved-from-stale-inventory](trace-resolved-from-stale-inventory.md): A trace was resolved from an inventory that lacked an acknowledged update
 - [truncated-token-file-lifts-limits](truncated-token-file-lifts-limits.md): An incomplete copy of the token file gave a limited token all tenants
 - [truncated-wal-crash-loop](truncated-wal-crash-loop.md): A truncated log file passed the disk guard
+- [ttl-filter-stalls-traced-flow](ttl-filter-stalls-traced-flow.md): A trace stopped a TCP flow at a TTL filter, and dropped its unmarked segments
 - [twelve-connections-void-vm-trace](twelve-connections-void-vm-trace.md): Twelve connections voided the trace of a healthy VM
 - [two-checks-were-weakened](two-checks-were-weakened.md): Two checks accepted more than before
 - [two-denied-copies-name-no-acl](two-denied-copies-name-no-acl.md): No ACL was named if two copies of a packet were denied
@@ -669,6 +682,7 @@ These share a test with a known issue. Most were fixed in part.
 - [untrue-reasons-from-late-packets](untrue-reasons-from-late-packets.md): `unsampled_loss` and `mark_lost` for packets that were only late
 - [update-nic-lost-update](update-nic-lost-update.md): Concurrent `inventory update nic` commands undid each other
 - [update-nic-replaces-central-gateway](update-nic-replaces-central-gateway.md): A migration replaced a NIC's central gateway
+- [update-of-100-nics-refused-at-full-size](update-of-100-nics-refused-at-full-size.md): An update of 100 NICs was refused at full size
 - [upgrade-drops-stored-wording](upgrade-drops-stored-wording.md): Verdicts changed when a controller of 0.3.0 archived them
 - [upgrade-hides-decomposed-notes](upgrade-hides-decomposed-notes.md): Filters missed traces that 0.2.0 had indexed
 - [upgrade-invents-collector-outage](upgrade-invents-collector-outage.md): An upgrade gives a running trace an outage that never happened
