@@ -27,7 +27,7 @@ func (s *summarizer) doubtFinalLoss(link *suspectLink) {
 }
 
 // losesUnmarkedPackets reports whether the counts of link miss a packet that no trace has marked. The marks of a competing trace
-// are among the flow's other packets, and only a sender that counts all marks tells them apart.
+// are among the flow's other packets, unless the sender counts all marks or the samplers bound their number.
 func (s *summarizer) losesUnmarkedPackets(link *suspectLink) bool {
 	if !s.hasCompetingTrace() {
 		return s.missesUnmarkedAfterAnchor(link) || s.missesUnmarkedByRequest(link)
@@ -40,7 +40,49 @@ func (s *summarizer) losesUnmarkedPackets(link *suspectLink) bool {
 			sent = append(sent, newCountPoint(sender.clock, value.GetReadTime(), value.latestReadTime, int64(value.GetPacketCount()-value.GetMarkedCount())))
 		}
 	}
-	return s.missesSentPackets(link, counterID, sent, false)
+	if s.missesSentPackets(link, counterID, sent, func(_, _ countPoint) int64 { return 0 }) {
+		return true
+	}
+	alteredCount, isKnown := s.countAllAlteredPackets(link.direction)
+	// A sampler sees the competitors' marks only while it is open, which it was until the last mark.
+	whileOpen := slices.DeleteFunc(slices.Clone(s.listRequestedCounts(sender, link.receiverID, true, counterID)), func(point countPoint) bool {
+		return point.latest > s.findVisitStart(last)
+	})
+	return isKnown && slices.ContainsFunc([][]countPoint{whileOpen, s.listCountsAtMarks(link)}, func(sent []countPoint) bool {
+		return s.missesSentPackets(link, counterID, sent, func(_, _ countPoint) int64 { return alteredCount })
+	})
+}
+
+// countAllAlteredPackets returns the matches of the samplers of direction that any trace has marked, with their siblings. It is unknown
+// if a sampler with competitors reports none of their marks, as that of a datapath without an offload never does.
+func (s *summarizer) countAllAlteredPackets(direction pb.Direction) (count int64, isKnown bool) {
+	for _, epoch := range s.log.epochs {
+		for _, sampler := range epoch.Watermark().GetSamplers() {
+			if index := sampler.GetSamplerId(); index < uint64(len(s.evidence.GetOrigins())) && s.evidence.Origins[index].GetDirection() == direction {
+				if sampler.GetCompetingTraceCount() > 0 && sampler.GetSiblingCount() == 0 {
+					return 0, false
+				}
+				count += int64(sampler.GetMarkedCount()) + int64(sampler.GetSiblingCount())
+			}
+		}
+	}
+	return count, count > 0
+}
+
+// listCountsAtMarks returns the sender's flow counts at some of the vanished marks of link that share the counter of the last one.
+func (s *summarizer) listCountsAtMarks(link *suspectLink) (points []countPoint) {
+	const maxPointCount = 16
+	last := link.vanished[len(link.vanished)-1]
+	// The flow counter has packets that a filtered counter of the receiver leaves out.
+	if link.isFiltered || last.from.counterNumber == 0 {
+		return nil
+	}
+	marks := slices.DeleteFunc(slices.Clone(link.vanished), func(mark passage) bool { return mark.from.counterNumber != last.from.counterNumber })
+	for chunk := range slices.Chunk(marks, len(marks)/maxPointCount+1) {
+		mark := chunk[len(chunk)-1]
+		points = append(points, countPoint{s.findVisitStart(mark), s.getLeaveTime(mark.from), subtractCounts(mark.from.flowCount, marks[0].from.flowCount)})
+	}
+	return points
 }
 
 // carriesOnlyUnmarked reports whether no mark has ever crossed link, and packets of the flow have arrived since the first was sent.
@@ -106,12 +148,17 @@ func (s *summarizer) missesUnmarkedByRequest(link *suspectLink) bool {
 		// The receiver leaves out the 16-byte marks of other flows' traces.
 		sent, hasMarks = sender.listUnmarkedCounts(link.receiverID, counterID), s.hasCompactMark(last)
 	}
-	return s.missesSentPackets(link, counterID, sent, hasMarks)
+	return s.missesSentPackets(link, counterID, sent, func(start, end countPoint) int64 {
+		if !hasMarks {
+			return 0
+		}
+		return s.countMarksBetween(link, start, end)
+	})
 }
 
-// missesSentPackets reports whether the receiver's counter with counterID misses some of sent between two readings. With hasMarks,
-// sent includes the vanished marks of link, and more than those must be missing.
-func (s *summarizer) missesSentPackets(link *suspectLink, counterID uint32, sent []countPoint, hasMarks bool) bool {
+// missesSentPackets reports whether the receiver's counter with counterID misses more of sent between two of its points
+// than countAltered allows for marks.
+func (s *summarizer) missesSentPackets(link *suspectLink, counterID uint32, sent []countPoint, countAltered func(start, end countPoint) int64) bool {
 	return slices.ContainsFunc(s.log.epochs, func(receiver *Epoch) bool {
 		if receiver.facts.GetSwitchId() != link.receiverID || receiver.mayLackArrivals() {
 			return false
@@ -125,7 +172,7 @@ func (s *summarizer) missesSentPackets(link *suspectLink, counterID uint32, sent
 					continue
 				}
 				missingCount := end.count - start.count - (received[afterIndex].count - received[beforeIndex].count)
-				if missingCount > 0 && (!hasMarks || missingCount > s.countMarksBetween(link, start, end)) {
+				if missingCount > 0 && missingCount > countAltered(start, end) {
 					return true
 				}
 			}
