@@ -190,9 +190,6 @@ func (s *Session) subscribe(request *pb.Subscribe, verified verifiedGrants, port
 	a.applyInitialClaims(current, request, now-delay)
 	a.applyClaims(current, request)
 	a.applyAddressChecks(t, request)
-	if current.setStatusTimes(nil); request.GetResumeEpoch() == t.epoch {
-		current.setStatusTimes(request.GetStatusTimes())
-	}
 	current.queueStatus()
 }
 
@@ -222,7 +219,6 @@ func (s *Session) fetch(request *pb.Fetch) {
 	if current == nil {
 		return
 	}
-	current.setStatusTimes(nil)
 	if ended := s.agent.findEndedEpoch(current.trace.tag, request.GetResendEpoch()); ended != nil {
 		current.ended, current.endedSequence = ended, request.GetResendSequence()
 		current.queueBatch()

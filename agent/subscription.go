@@ -36,7 +36,6 @@ type subscription struct {
 	// watermark waits for the batch that sends the last of its records.
 	watermark                 *pb.Watermark
 	statusQueued, batchQueued bool
-	statusSchedule            statusSchedule
 }
 
 func (a *Agent) publishStatus(t *trace) {
@@ -93,7 +92,7 @@ func (s *subscription) takeStatus() *pb.HopStatus {
 		DriverId: s.driverID, RequestTime: s.requestTime, ReceiveTime: int64(s.receiveTime), ReplyTime: int64(now),
 		FollowsDeliveries: a.config.ReportsDeliveriesFirst, CountsPrefixes: a.config.CountsPrefixes, DatapathUptime: int64(a.config.DatapathUptime),
 		TracksRequests: a.tracksRequests(), AcceptsProbeProtocol: a.config.AcceptsProbeProtocol, CountsHops: a.countsHops(),
-		LacksFlowCounters: !a.config.HooksAllPackets && a.config.Offload == nil, HasPredecessor: a.hasPredecessor, AcceptsStatusTimes: true,
+		LacksFlowCounters: !a.config.HooksAllPackets && a.config.Offload == nil, HasPredecessor: a.hasPredecessor,
 	}
 	a.describeTrace(s.trace, status, now)
 	s.describeClaims(status)
@@ -131,7 +130,6 @@ func (s *subscription) takeLogSlice(maxCount uint32) logSlice {
 
 func (s *subscription) cancel() {
 	s.cancelFlush()
-	s.setStatusTimes(nil)
 	delete(s.session.subscriptions, s.trace.tag)
 	s.trace.subscriptions = slices.DeleteFunc(s.trace.subscriptions, func(other *subscription) bool { return other == s })
 }

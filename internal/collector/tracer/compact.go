@@ -38,7 +38,7 @@ func (c *compactLinks) noteStatus(now time.Duration, previous, status *pb.HopSta
 	for _, departure := range status.GetDepartures() {
 		if departure.GetHasCompactMark() && !c.isUsed {
 			c.isUsed, c.claimed = true, map[claimedDeparture]bool{}
-			c.check = newDeliveryCheck(now)
+			c.check = deliveryCheck{startTime: now, stateTime: now}
 		}
 	}
 	// An epoch only adds departures.

@@ -81,9 +81,6 @@ func (t *Tracer) sendRequests(s *session) {
 }
 
 func (t *Tracer) send(s *session, message *pb.CollectorMessage) {
-	if len(message.GetFetches()) > 0 {
-		s.schedule = statusSchedule{}
-	}
 	t.actions.Requests = append(t.actions.Requests, Request{SwitchID: s.switchID, Message: message})
 }
 
@@ -199,7 +196,6 @@ func (t *Tracer) buildSubscribe(s *session) *pb.Subscribe {
 		request.ResumeEpoch = s.epoch.ID()
 		request.ResumeSequence, _ = s.epoch.FindFirstMissing()
 	}
-	t.addStatusTimes(s, request)
 	for _, o := range t.origins {
 		if o.session == s && !o.isClosed {
 			request.Samplers = append(request.Samplers, t.samplers.buildSampler(o))

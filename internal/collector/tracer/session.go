@@ -86,7 +86,6 @@ type session struct {
 	subscribeTime time.Duration
 	requests      reportRequests
 	fetches       fetchState
-	schedule      statusSchedule
 }
 
 // reportRequests are the reports that the trace asks for. Each Advance states them anew.

@@ -192,14 +192,6 @@ func (e *Epoch) FindEarliestTime(hopTime int64) (collectorTime int64, isKnown bo
 	return e.clock.Earliest(hopTime), e.clock.IsKnown()
 }
 
-// FindHopTimeAfter returns an upper bound on the clock of e at collectorTime, and whether that clock is known. e may be nil.
-func (e *Epoch) FindHopTimeAfter(collectorTime time.Duration) (hopTime time.Duration, isKnown bool) {
-	if e == nil || !e.clock.IsKnown() {
-		return 0, false
-	}
-	return time.Duration(e.clock.FindTimeAfter(int64(collectorTime))), true
-}
-
 // withholdUnclaimed returns those of vanished that their receivers would have logged, and gives the others the reason as
 // their pb.MarkCheck. It claims their flows wherever they may have arrived.
 func (s *summarizer) withholdUnclaimed(vanished []passage) []passage {

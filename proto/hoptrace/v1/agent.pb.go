@@ -224,9 +224,6 @@ type Subscribe struct {
 	// Like claims, for any epoch, from a collector that has no status yet. Each since is relative to the sending of the request.
 	// An agent may ignore them, which costs a round trip.
 	InitialClaims []*Claim `protobuf:"bytes,640,rep,name=initial_claims,json=initialClaims,proto3" json:"initial_claims,omitempty"`
-	// The hop also sends a status at each of these ascending times on its clock, until the next Subscribe or Fetch. They are void
-	// unless resume_epoch is current, and only the first 16 count. See HopStatus.accepts_status_times.
-	StatusTimes []int64 `protobuf:"varint,641,rep,packed,name=status_times,json=statusTimes,proto3" json:"status_times,omitempty"`
 	// Once the trace's claims have logged this many visits, it requires keys; see HopStatus.requires_keys. It is 0 if the
 	// collector cannot send claimed_keys. A trace that requires keys then has a gap before each watermark.
 	MaxVisitCount uint32 `protobuf:"varint,620,opt,name=max_visit_count,json=maxVisitCount,proto3" json:"max_visit_count,omitempty"`
@@ -418,13 +415,6 @@ func (x *Subscribe) GetClaimEpoch() uint64 {
 func (x *Subscribe) GetInitialClaims() []*Claim {
 	if x != nil {
 		return x.InitialClaims
-	}
-	return nil
-}
-
-func (x *Subscribe) GetStatusTimes() []int64 {
-	if x != nil {
-		return x.StatusTimes
 	}
 	return nil
 }
@@ -1440,8 +1430,6 @@ type HopStatus struct {
 	// The agent supports Subscribe.claimed_keys. key_status is that of this driver's latest request with any.
 	AcceptsClaimedKeys bool       `protobuf:"varint,620,opt,name=accepts_claimed_keys,json=acceptsClaimedKeys,proto3" json:"accepts_claimed_keys,omitempty"`
 	KeyStatus          *KeyStatus `protobuf:"bytes,621,opt,name=key_status,json=keyStatus,proto3" json:"key_status,omitempty"`
-	// The agent supports Subscribe.status_times. Any other is asked for those statuses.
-	AcceptsStatusTimes bool `protobuf:"varint,640,opt,name=accepts_status_times,json=acceptsStatusTimes,proto3" json:"accepts_status_times,omitempty"`
 	// Many traces claim the same packets, or the trace has reached Subscribe.max_visit_count. For the rest of the epoch, its claims
 	// log only the visits that claimed_keys name, and no ClaimStatus shows completeness. Watermarks repeat it.
 	RequiresKeys bool `protobuf:"varint,622,opt,name=requires_keys,json=requiresKeys,proto3" json:"requires_keys,omitempty"`
@@ -1720,13 +1708,6 @@ func (x *HopStatus) GetKeyStatus() *KeyStatus {
 		return x.KeyStatus
 	}
 	return nil
-}
-
-func (x *HopStatus) GetAcceptsStatusTimes() bool {
-	if x != nil {
-		return x.AcceptsStatusTimes
-	}
-	return false
 }
 
 func (x *HopStatus) GetRequiresKeys() bool {
@@ -2298,8 +2279,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\fAgentMessage\x122\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x16.hoptrace.v1.HopStatusR\bstatuses\x122\n" +
 	"\abatches\x18\x02 \x03(\v2\x18.hoptrace.v1.RecordBatchR\abatches\x12@\n" +
-	"\vdescription\x18\x91\x01 \x01(\v2\x1d.hoptrace.v1.AgentDescriptionR\vdescription\"\x95\n" +
-	"\n" +
+	"\vdescription\x18\x91\x01 \x01(\v2\x1d.hoptrace.v1.AgentDescriptionR\vdescription\"\xf1\t\n" +
 	"\tSubscribe\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x1b\n" +
 	"\tdriver_id\x18\x02 \x01(\x06R\bdriverId\x12!\n" +
@@ -2323,8 +2303,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x06claims\x18\x82\x01 \x03(\v2\x12.hoptrace.v1.ClaimR\x06claims\x12 \n" +
 	"\vclaim_epoch\x18\x83\x01 \x01(\x06R\n" +
 	"claimEpoch\x12:\n" +
-	"\x0einitial_claims\x18\x80\x05 \x03(\v2\x12.hoptrace.v1.ClaimR\rinitialClaims\x12\"\n" +
-	"\fstatus_times\x18\x81\x05 \x03(\x03R\vstatusTimes\x12'\n" +
+	"\x0einitial_claims\x18\x80\x05 \x03(\v2\x12.hoptrace.v1.ClaimR\rinitialClaims\x12'\n" +
 	"\x0fmax_visit_count\x18\xec\x04 \x01(\rR\rmaxVisitCount\x12<\n" +
 	"\fclaimed_keys\x18\xed\x04 \x03(\v2\x18.hoptrace.v1.ClaimedKeysR\vclaimedKeys\x12+\n" +
 	"\x11claimed_key_count\x18\xee\x04 \x01(\rR\x0fclaimedKeyCount\x121\n" +
@@ -2410,7 +2389,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x123\n" +
 	"\x13stored_record_count\x18\x02 \x01(\rH\x00R\x11storedRecordCount\x88\x01\x01\x12!\n" +
 	"\fstored_epoch\x18\x03 \x01(\x06R\vstoredEpochB\x16\n" +
-	"\x14_stored_record_count\"\xba\x10\n" +
+	"\x14_stored_record_count\"\x87\x10\n" +
 	"\tHopStatus\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.hoptrace.v1.ArmStateR\x05state\x12\x14\n" +
@@ -2447,8 +2426,7 @@ const file_hoptrace_v1_agent_proto_rawDesc = "" +
 	"\x06claims\x18\x83\x01 \x03(\v2\x18.hoptrace.v1.ClaimStatusR\x06claims\x121\n" +
 	"\x14accepts_claimed_keys\x18\xec\x04 \x01(\bR\x12acceptsClaimedKeys\x126\n" +
 	"\n" +
-	"key_status\x18\xed\x04 \x01(\v2\x16.hoptrace.v1.KeyStatusR\tkeyStatus\x121\n" +
-	"\x14accepts_status_times\x18\x80\x05 \x01(\bR\x12acceptsStatusTimes\x12$\n" +
+	"key_status\x18\xed\x04 \x01(\v2\x16.hoptrace.v1.KeyStatusR\tkeyStatus\x12$\n" +
 	"\rrequires_keys\x18\xee\x04 \x01(\bR\frequiresKeys\x12+\n" +
 	"\x11mark_rate_divisor\x18\xef\x04 \x01(\rR\x0fmarkRateDivisor\x12\"\n" +
 	"\fsends_echoes\x18\x85\x01 \x01(\bR\vsendsEchoes\x12D\n" +
