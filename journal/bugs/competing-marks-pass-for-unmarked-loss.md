@@ -7,5 +7,5 @@
 - **Test.** `hosts/two-traces-blame-link-for-ttl-filter --tunnel-only --udp`, which failed in each of 5 runs, and `TestSamplerReportsTheMarksOfCompetingTraces`.
 - **Regression.** At first only a sender's own count of all marks was accepted, which the Linux agent lacks. An independent, model-run test found that two traces then named no link that delivers one packet in 400:
   `hosts/two-traces-void-nearly-dead-link`. The samplers' totals now bound the marks.
-- **Cost.** In 1,000 simulated schedules of competing traces, 31 of 10,668 verdicts became inconclusive.
+- **Cost.** In 1,000 simulated schedules of competing traces, 31 of 10,668 verdicts became inconclusive, measured before that bound.
   If the counts do not show the cause, marking goes on until the window ends.
