@@ -35,7 +35,8 @@ type claim struct {
 	initialSkipCount     uint64
 	// peerCompleteSince is that of peer when the claim was added. A packet that a claim matches is always held.
 	peerCompleteSince time.Duration
-	// since is that of the request. The other two are as in pb.ClaimStatus.
+	// since is that of the request. The other two are as in pb.ClaimStatus, but completeSince can precede since: a collector may
+	// lower since after the claimed visits were removed, when the agent no longer knows that none arrived in the added period.
 	since, completeSince time.Duration
 	recordCount          uint32
 	// hasCopied is set once the claim has replayed the visits of its flow.
@@ -163,14 +164,18 @@ func (a *Agent) replayVisits(c *claim, since time.Duration) {
 	if c.since = since; t.claims.requiresKeys {
 		return
 	}
-	startTime := max(since, t.logRule.liveSince, t.absentSince)
-	completeSince := max(a.computeHeldSince(startTime), c.peerCompleteSince)
+	loggedSince := max(t.logRule.liveSince, t.absentSince)
+	startTime, completeSince := max(since, loggedSince), max(a.computeHeldSince(loggedSince), c.peerCompleteSince)
 	var visits []*heldVisit
 	for pair := range c.listPairs {
 		completeSince = max(completeSince, pair.completeSince)
 		for held := pair.visits.first; held != nil; held = held.links[pairLink].next {
-			if held.getArrivalTime() >= startTime && c.matches(&held.records[0].packet) && held.findClaimant(t) == nil {
+			switch arrivalTime := held.getArrivalTime(); {
+			case arrivalTime < min(startTime, completeSince) || !c.matches(&held.records[0].packet) || held.findClaimant(t) != nil:
+			case arrivalTime >= startTime:
 				visits = append(visits, held)
+			default:
+				completeSince = arrivalTime + 1
 			}
 		}
 	}
@@ -361,7 +366,7 @@ func (s *subscription) describeClaims(status *pb.HopStatus) {
 	a, t := s.session.agent, s.trace
 	status.AcceptsClaimedKeys, status.RequiresKeys, status.KeyStatus = a.config.HasCompactMarks, t.claims.requiresKeys, s.keyStatus
 	for _, c := range t.claims.list {
-		described := &pb.ClaimStatus{ClaimId: c.id, Since: int64(c.since), CompleteSince: a.encodeCompleteSince(c.completeSince), RecordCount: c.recordCount}
+		described := &pb.ClaimStatus{ClaimId: c.id, Since: int64(c.since), CompleteSince: a.encodeCompleteSince(max(c.since, c.completeSince)), RecordCount: c.recordCount}
 		if status.Claims = append(status.Claims, described); t.claims.requiresKeys {
 			described.CompleteSince = a.encodeCompleteSince(never)
 		}

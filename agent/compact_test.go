@@ -230,3 +230,36 @@ func TestOnlyOneTraceGetsTheCompactMarkForAKey(t *testing.T) {
 		}
 	})
 }
+
+// A collector lowers Claim.since when its clock samples change, which can be long after the claimed visits were removed.
+func TestLoweredClaimIsIncompleteOnlyForAVisitThatItLacks(t *testing.T) {
+	const firstSince, loweredSince = 2900 * time.Millisecond, 2500 * time.Millisecond
+	cases := map[string]struct {
+		earlierVisitTime, delay, expectedCompleteSince time.Duration
+	}{
+		"the earlier visit precedes the lowered claim": {2 * time.Second, 90 * time.Second, loweredSince},
+		"the earlier visit is in the added period":     {2700 * time.Millisecond, 6 * time.Minute, 2700*time.Millisecond + 1},
+	}
+	for name, testCase := range cases {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newCompactFixture(t)
+				f.advance(testCase.earlierVisitTime - time.Second)
+				f.relayCompact(makeCompact(10))
+				f.advance(3*time.Second - testCase.earlierVisitTime)
+				f.relayCompact(makeCompact(11))
+				f.claim(firstSince)
+				for range testCase.delay / (10 * time.Second) {
+					f.advance(10 * time.Second)
+					f.subscribeWith(&pb.Subscribe{})
+				}
+				if actual := time.Duration(f.claim(loweredSince).GetCompleteSince()); actual != testCase.expectedCompleteSince {
+					t.Errorf("complete_since = %v, expected %v", actual, testCase.expectedCompleteSince)
+				}
+				if records := f.fetchRecords(); len(records) != 2 || records[0].Fingerprint != 11 {
+					t.Errorf("records = %v, expected the 2 of fingerprint 11", records)
+				}
+			})
+		})
+	}
+}
