@@ -86,6 +86,10 @@ func TestNoLossMustHoldForTheFlow(t *testing.T) {
 			f.makeInconclusive(pb.InconclusiveReason_hop_stalled, "c")
 			f.Ledger.Switches = []*ledger.Switch{{SwitchID: "c", Stalls: []ledger.Stall{{Start: at(verdictSecond), End: at(endSecond)}}}}
 		}, "is untrue"},
+		{"interruption of a switch beside one whose drain was late", delivered, func(f *fixture) {
+			f.direction.Interruptions = []*pb.Interruption{{Reason: pb.InconclusiveReason_hop_stalled, SwitchId: "a"}}
+			f.Ledger.Switches = []*ledger.Switch{{SwitchID: "c", Stalls: []ledger.Stall{{Start: at(2), End: at(3.1)}}}}
+		}, "is untrue"},
 		{"undisclosed stall", delivered, stall, "first hop a was stalled"},
 		{"disclosed stall", delivered, func(f *fixture) {
 			stall(f)

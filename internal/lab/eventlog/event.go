@@ -62,7 +62,7 @@ const (
 	MessageLost
 	// DialBlocked is the start of a connection attempt that a fault makes time out.
 	DialBlocked
-	// WorkerStalled sets Duration, for which the thread that forwards the switch's packets had not run.
+	// WorkerStalled sets Duration, for which the thread that forwards the switch's packets had not run, or had left a drain of its queue waiting.
 	WorkerStalled
 	// SamplerRequested sets Tag, Epoch and Sampler, for each sampler of a request that is passed to the agent.
 	SamplerRequested

@@ -165,7 +165,7 @@ type Switch struct {
 	RestartTimes []Time `json:"restart_times,omitempty"`
 	// BlockedDialTimes are the starts of the connection attempts that timed out because of a fault.
 	BlockedDialTimes []Time `json:"blocked_dial_times,omitempty"`
-	// Stalls are the long times in which the switch's thread did not run, with or without an injected fault.
+	// Stalls are the long times in which the switch's thread did not run or a drain of its receive queue waited, with or without an injected fault.
 	Stalls []Stall `json:"stalls,omitempty"`
 	// ReceiveDropCount counts packets of any tenant that the NIC or the socket discarded.
 	ReceiveDropCount uint64 `json:"receive_drop_count,omitempty"`

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/curiocloud/hoptrace/internal/lab/eventlog"
 	pb "github.com/curiocloud/hoptrace/proto/hoptrace/v1"
 )
 
@@ -20,6 +21,8 @@ type receiveQueue struct {
 	// Only the worker's goroutine uses the remaining fields.
 	isStalled bool
 	drains    []func()
+	// drainRequestTime is when the first of drains was requested.
+	drainRequestTime time.Duration
 }
 
 type tunnelSocket struct {
@@ -76,10 +79,11 @@ func (q *receiveQueue) openSocket(link pb.Link, options map[int]int) error {
 
 // requestDrain makes the worker call done once it has forwarded the datagrams that the sockets hold now.
 func (q *receiveQueue) requestDrain(done func()) {
+	requestTime := q.worker.fleet.clock.Now()
 	q.worker.post(func() {
 		// The worker completes the drains after all tasks of the round, with one read of the sockets.
 		if q.drains = append(q.drains, done); len(q.drains) == 1 {
-			q.worker.draining = append(q.worker.draining, q)
+			q.worker.draining, q.drainRequestTime = append(q.worker.draining, q), requestTime
 		}
 	})
 }
@@ -99,10 +103,19 @@ func (q *receiveQueue) completeDrains() {
 	}
 	// The drops that a watermark reports must be in the log even if the process is killed next.
 	q.owner.recordCounts()
+	// A drain waits for the rest of one round and for most of the next, which can each be shorter than minStallDuration.
+	q.recordStall(q.drainRequestTime, q.worker.fleet.clock.Now())
 	drains := q.drains
 	q.drains = nil
 	for _, done := range drains {
 		done()
+	}
+}
+
+// recordStall logs that the worker did not serve q from startTime to endTime, if that is at least minStallDuration.
+func (q *receiveQueue) recordStall(startTime, endTime time.Duration) {
+	if duration := endTime - startTime; duration >= minStallDuration {
+		q.owner.worker.log.RecordTracer(&eventlog.TracerEvent{Kind: eventlog.WorkerStalled, Time: endTime, Switch: q.owner.id, Duration: duration})
 	}
 }
 

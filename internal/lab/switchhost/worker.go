@@ -126,9 +126,9 @@ func (w *worker) run() error {
 	backlogStartTime := w.fleet.clock.Now()
 	for previousTime := backlogStartTime; w.err == nil; {
 		startTime := w.fleet.clock.Now()
-		if duration := startTime - previousTime; duration >= minStallDuration {
+		if startTime-previousTime >= minStallDuration {
 			for _, queue := range w.queues {
-				queue.owner.worker.log.RecordTracer(&eventlog.TracerEvent{Kind: eventlog.WorkerStalled, Time: startTime, Switch: queue.owner.id, Duration: duration})
+				queue.recordStall(previousTime, startTime)
 			}
 		}
 		previousTime = startTime
