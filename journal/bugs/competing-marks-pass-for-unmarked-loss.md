@@ -9,3 +9,5 @@
   `hosts/two-traces-void-nearly-dead-link`. The samplers' totals now bound the marks.
 - **Cost.** In 1,000 simulated schedules of competing traces, 31 of 10,668 verdicts became inconclusive, measured before that bound.
   If the counts do not show the cause, marking goes on until the window ends.
+
+An independent, model-run review found by reading that the bound took a missing or an old watermark for zero marks. It is now unknown then. No test shows that case.

@@ -38,7 +38,7 @@ tracer-fault id=restart switches=a %s
 }
 
 var restartsBeforeTheTrace = []string{
-	"kind=restart_agent start=98s keeps_records", "kind=stop_agent start=20s end=98s",
+	"kind=restart_agent start=98s keeps_records", "kind=stop_agent start=20s end=98s", "kind=stop_switch start=20s end=98s",
 	"kind=restart_agent start=98s keeps_records\ntracer-fault id=receiver switches=c kind=restart_agent start=99s keeps_records",
 }
 

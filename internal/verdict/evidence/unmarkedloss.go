@@ -54,16 +54,27 @@ func (s *summarizer) losesUnmarkedPackets(link *suspectLink) bool {
 }
 
 // countAllAlteredPackets returns the matches of the samplers of direction that any trace has marked, with their siblings. It is unknown
-// if a sampler with competitors reports none of their marks, as that of a datapath without an offload never does.
+// if a watermark precedes a mark, if an origin is in no watermark, or if a sampler with competitors reports none of their marks, as that
+// of a datapath without an offload never does.
 func (s *summarizer) countAllAlteredPackets(direction pb.Direction) (count int64, isKnown bool) {
+	isCounted := make([]bool, len(s.evidence.GetOrigins()))
 	for _, epoch := range s.log.epochs {
+		if epoch.Watermark().GetTime() < epoch.lastMarkTime {
+			return 0, false
+		}
 		for _, sampler := range epoch.Watermark().GetSamplers() {
-			if index := sampler.GetSamplerId(); index < uint64(len(s.evidence.GetOrigins())) && s.evidence.Origins[index].GetDirection() == direction {
+			if index := sampler.GetSamplerId(); index < uint64(len(isCounted)) && s.evidence.Origins[index].GetDirection() == direction {
 				if sampler.GetCompetingTraceCount() > 0 && sampler.GetSiblingCount() == 0 {
 					return 0, false
 				}
+				isCounted[index] = true
 				count += int64(sampler.GetMarkedCount()) + int64(sampler.GetSiblingCount())
 			}
+		}
+	}
+	for index, origin := range s.evidence.GetOrigins() {
+		if origin.GetDirection() == direction && !isCounted[index] {
+			return 0, false
 		}
 	}
 	return count, count > 0
