@@ -27,6 +27,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [whole-buffers](whole-buffers.md) | A TCP buffer leaves whole, and its outer TTL tells the receiver which segment is marked | Replaces the split of the two entries above, which dropped segments in four ways |
 | [ttl-filters](ttl-filters.md) | Test each peer with ICMP echoes, and withhold the outer TTLs that its path loses | No tunnel packet is lost behind a filter that the echoes show. Other filters still drop marked buffers |
 | [claims-by-key](claims-by-key.md) | Traces that share a selector get only the visits that their own leaves name | 600 traces of 10 flows take 0.6 GiB instead of 8 |
+| [linux-cost](linux-cost.md) | Profile the programs, and cut their work for an unmarked packet | Idle agents add 3.5% of CPU time and a trace 15%, by estimate for separate kernels. Both goals are missed |
 | [compact-visit-cost](compact-visit-cost.md) | Hold a flow's visits in a circular buffer, and queue the fingerprints | A compact visit takes 4.2 µs instead of 8.2. Both goals for the forwarding rate are missed |
 | [delivery-counters](delivery-counters.md) | Count a wildcard's packets at each port that delivers a mark | Four false all-clears are withheld, without a site |
 | [linux-fingerprints](linux-fingerprints.md) | Keep the Linux agent's fingerprints in two shared rings in the kernel | No user-space work for a packet, and a busy flow does not overwrite a quiet one |

@@ -123,3 +123,7 @@ About 2,900 runs covered 579 command lines. Most emulated ones did not run. Many
 The lab's tests, with `TestLinuxScenario` and the smoke test, passed once beside that load.
 
 **Left as it is.** `history/slightly-lossy-link-not-named` fails at 8 unnamed links of 40, and had 1 to 5 in 6 runs. With 149 marks, 4.9% of its traces lose none, so it should fail about once in 1,500 runs.
+
+## A check that cannot fail
+
+`limits/marks-overload-busy-gateway` shows its bug by chance, and no longer requires that the marks were slowed. It thus fails only on an error of its harness, and no test in CI shows that a real backlog slows the marks.

@@ -296,6 +296,7 @@ These share a test with a known issue. Most were fixed in part.
 - [keys-void-healthy-short-connections](keys-void-healthy-short-connections.md): Healthy short connections behind a NAT on plain VXLAN were inconclusive
 - [killed-compression-leaves-audit-files](killed-compression-leaves-audit-files.md): A kill during the audit log's compression left a temporary file for ever
 - [killed-sender-miscounts-datagram](killed-sender-miscounts-datagram.md): A reproducer's sender could send a datagram that it did not count
+- [lab-misses-stall-across-two-rounds](lab-misses-stall-across-two-rounds.md): The lab called a true stall of a stand-in untrue
 - [lab-misses-starved-agent](lab-misses-starved-agent.md): The lab called a true stall of a real agent untrue
 - [lab-slow-read-counts-as-lost](lab-slow-read-counts-as-lost.md): The lab counted a slow read as a changed verdict
 - [large-inventories-starve-parallel-tests](large-inventories-starve-parallel-tests.md): Tests of the controller timed out with the race detector
@@ -341,6 +342,7 @@ These share a test with a known issue. Most were fixed in part.
 - [lost-trace-called-unaffected](lost-trace-called-unaffected.md): The command line called a lost trace unaffected
 - [lost-tunnel-address-blames-tracing](lost-tunnel-address-blames-tracing.md): A host that had lost its tunnel address blamed tracing
 - [lost-tunnel-fragment-points-at-receiver](lost-tunnel-fragment-points-at-receiver.md): Lost fragments of tunnel packets pointed at the healthy receiver
+- [lowered-claim-is-incomplete](lowered-claim-is-incomplete.md): A long trace blamed a switch's records for its first packet with the compact mark
 - [macvtap-port-no-traffic](macvtap-port-no-traffic.md): A live flow on macvtap was `no_traffic`
 - [mark-changes-ecmp-uplink](mark-changes-ecmp-uplink.md): A mark moved a packet to another uplink
 - [mark-dated-after-first-hop-stall](mark-dated-after-first-hop-stall.md): `no_loss` dated its only mark at the end of a stall
