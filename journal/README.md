@@ -184,7 +184,7 @@ describes the present. Commit ae698d2 is release 0.1.0. [experiments/](experimen
 | [baseline](baseline.md) | What did the first full-size version cost? | Excess p99 of 3.5 to 13.4 s on 10 cores, with cap violations |
 | [comparisons](comparisons.md) | What does each choice gain against the version without it? | Flushes, pacing, early ends and record columns, each with its patch |
 | [separate-machines](separate-machines.md) | Do the promises hold under real power losses and partitions? | Found a slow backlog and a slow hot gateway, which have their own entries |
-| [where-the-time-goes](where-the-time-goes.md) | At full size, what do traces and machines wait for? | `peak` waits for the tenants' packets; a zone's loss overloaded the nodes with traces that could only wait |
+| [where-the-time-goes](where-the-time-goes.md) | At full size, what do traces and machines wait for? | `peak` waits for the tenants' packets, and a zone's loss for a core or for a router's budget |
 | [headroom](headroom.md) | Where does the cluster stop keeping up? | Four faults of the product and three limits of the lab, on 100,000 switches |
 | [hot-gateway](hot-gateway.md) | Had 5,000 traces through one gateway regressed? | No: the product's share is under 0.5 s. The stand-in got several receive queues |
 

@@ -141,9 +141,43 @@ Waiting for the disk took under 0.1 cores in all three.
 - **The last traces were slowed.** On the full machine the switches fall behind, and [divide the rates of marks](overloaded-switches.md). A sample of 6 s then takes up to its window of 60 s, while its flow keeps sending: 1,000 datagrams for each trace.
   That fills the machine further, and each collector ran over 4,000 traces with 2,500 queued.
 
+## After the work on speed, at faa46364
+
+`zone-loss --scale 0.406` on an otherwise idle VM with 32 vCPUs. The two commits alternated on seeds 71002, 71003 and 71004, and every gate was zero. faa46364 still had [the wait after a boot](bugs/boot-wait-clears-early-outage.md), which was then undone.
+
+| | 101ad173 | faa46364 | goal |
+|---|---|---|---|
+| Core seconds for which the vCPUs waited for their host | 37, 14, 95 | 13, **224**, **86** | |
+| Conclusive of live, % | 97.2, 95.6, 96.0 | 99.6, 99.6, 99.5 | 99 |
+| Wait p99, with a miss as infinite, s | infinite in each | 27.1, **42.5**, **42.7** | 28 |
+| p99 of all waits, s | 87, 89, 94 | 26.5, 42.0, 41.9 | |
+| Refused | 12,153, 11,895, 26,259 | 3,397, **13,226**, **17,919** | 9,991 |
+| Of small tenants | 3,805, 4,613, 15,815 | 0, **5,076**, **9,073** | 0 |
+| Verdicts a second in the flood | 532, 497, 379 | 831, 653, 583 | 406 |
+| Engineers: conclusive, % | 92.3, 94.7, 92.3 | **98.2**, 99.6, **96.8** | 99 |
+| Engineers: wait p99, s | infinite in each | **infinite, 70, infinite** | 25 |
+| Wait p99 through a dead switch, s | 40, 49, 46 | **20.4, 32.9, 30.0** | 20 |
+| CPU time of the switches, s | 2,457, 2,626, 2,777 | 2,051, 2,252, 2,307 | |
+
+| seconds, p50; p90; p99; last; mean of the slowest 1% | seed 71002 | seed 71004 |
+|---|---|---|
+| Acknowledgement | 0.03; 0.07; 0.33; 3.6; 0.05 | 0.03; 0.10; 0.64; 3.5; 0.07 |
+| Arming, with the collectors' queue | 3.1; 12.7; 15.2; 23.1; 14.0 | 3.9; 25.5; 30.8; 38.9; 29.8 |
+| Marking | 5.9; 7.6; 9.8; 17.9; 6.9 | 6.0; 9.1; 15.1; 23.7; 6.6 |
+| Proof | 1.9; 6.0; 7.9; 62.8; 6.9 | 2.2; 6.5; 9.0; 62.2; 6.8 |
+| **Wait** | **13.4; 22.2; 26.5; 79.0; 27.9** | **17.1; 35.5; 41.9; 76.3; 43.4** |
+| The limit | 9.4; 11.3; 14.0; 26.6; 11.1 | 9.4; 11.3; 14.1; 22.8; 10.6 |
+
+In those two runs the collectors used 6.3 and 5.4 cores, and the controllers 4.2 and 3.2. The time without a core was not sampled again. Marking is back at its 6 s, and the slowest 1% wait in the queue.
+The last ones wait 60 s in their proof, which is the time for which a trace waits for a switch that has died.
+
+**The goals for automation hold in one run of three,** the one in which the host took almost nothing. Seed and host varied together, so their shares are not separated. [Separate machines](separate-machines.md#the-questions-for-041) show the next limits.
+
 ## What stands in the way
 
 - **The wait** of `peak`, `incident` and `backlog` is at its limit. Only a smaller sample or a higher rate would shorten it.
-- **CPU time** on `peak` is 13 to 14 ms, about 4 times the calculated 3.4. A collector's summaries, handshakes and messages take a fifth each, and their numbers have not fallen.
-  The controllers' fixed cost of Raft and two HTTP calls a trace already make 2.7 ms ([controller-floor.md](controller-floor.md)).
-- **`zone-loss`** needs about half the CPU time for each verdict.
+- **The queue of `zone-loss`** on one machine is that of a full machine, over half of which the stand-ins take ([flood-queue.md](flood-queue.md)). Their profile is flat: the largest parts were sending on trunks, 5.5%, and growing the inboxes, 5.3%.
+  The inboxes no longer grow, which was not timed alone. At full size the limit is the budget of the busiest routers, which admission does not know.
+- **Engineers** miss their p99 because 1 to 2% of them lose a switch between their first mark and their verdict ([restart-doubt.md](restart-doubt.md)).
+- **The nodes' CPU time** is still about twice the goal of 6 ms. [collector-messages.md](collector-messages.md) and [reads-without-rounds.md](reads-without-rounds.md) have the parts; none is over about a quarter.
+- **The switches' cost** misses both goals: [compact-visit-cost.md](compact-visit-cost.md) for the Go agent, and [linux-cost.md](linux-cost.md) for Linux.
