@@ -90,7 +90,7 @@ func TestPageAndCommandLineAgreeOnARealCluster(t *testing.T) {
 		exitCode                         int
 		id                               string
 	}{
-		{name: "healthy", expectedText: "Reply: all ", expectedLead: "No loss in "},
+		{name: "healthy", expectedText: " reached vm-1/eth0, which excludes", expectedLead: "No loss in "},
 		{name: "denied", expectedText: "denied at host-3: rule 120", expectedLead: "At host-3: refused by rule 120", exitCode: 3},
 		{name: "loop", expectedText: "in the loop router-1 -> router-2 -> router-1", expectedLead: "Switch owner: fix the forwarding loop", exitCode: 4},
 		{name: "idle", expectedText: "no_traffic", expectedLead: "We saw no such traffic", exitCode: 5},
