@@ -122,6 +122,7 @@ func TestASecondRestoreTakesTheTracesOfTheFirstAndNoneOfAnotherCluster(t *testin
 	first := startSuccessor(t, archive.Config{}, original)
 	oldPaths := first.listSegmentFiles()
 	first.restoreBackup(backup)
+	first.waitUntilArchived()
 	traces = append(traces, first.finishTraces(5)...)
 	first.waitUntilArchived()
 	moveAway(t, oldPaths...)
